@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 
 /** Threads, timers and chance. The catalog gets them nowhere else, so a simulation can replay a run from its seed. */
@@ -27,11 +28,14 @@ public interface Platform extends Executor {
 
     /** Virtual threads and the machine's clock. */
     static Platform system() {
-        return system(() -> Duration.ZERO);
+        return system(() -> Duration.ZERO, task -> task);
     }
 
-    /** @param commitDelay how long commits are now waiting to be started */
-    static Platform system(Supplier<Duration> commitDelay) {
-        return new SystemPlatform(commitDelay);
+    /**
+     * @param commitDelay how long commits are now waiting to be started
+     * @param inherit wraps each task on the thread that starts it
+     */
+    static Platform system(Supplier<Duration> commitDelay, UnaryOperator<Runnable> inherit) {
+        return new SystemPlatform(commitDelay, inherit);
     }
 }

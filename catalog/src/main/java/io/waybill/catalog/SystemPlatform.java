@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 
 /** The real threads, clocks and chance of a node, for which the simulation has stand-ins. */
@@ -13,12 +14,14 @@ final class SystemPlatform implements Platform {
     private static final int MOST_PAUSES = 20;
 
     private final Supplier<Duration> commitDelay;
+    private final UnaryOperator<Runnable> inherit;
 
     // ThreadLocalRandom is seeded from the time, and two nodes must never draw the same stamps.
     private final long salt = new java.security.SecureRandom().nextLong();
 
-    SystemPlatform(Supplier<Duration> commitDelay) {
+    SystemPlatform(Supplier<Duration> commitDelay, UnaryOperator<Runnable> inherit) {
         this.commitDelay = commitDelay;
+        this.inherit = inherit;
     }
 
     @Override
@@ -30,7 +33,7 @@ final class SystemPlatform implements Platform {
 
     @Override
     public void execute(Runnable task) {
-        Thread.startVirtualThread(task);
+        Thread.startVirtualThread(inherit.apply(task));
     }
 
     @Override

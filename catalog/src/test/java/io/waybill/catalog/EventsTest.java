@@ -237,10 +237,14 @@ class EventsTest {
     void aFollowerThatIsBehindIsNotHeldBackByAnOverload() {
         IntStream.range(0, 1100).forEach(_ -> catalog.send(Operation.UPDATE_NAMESPACE, "", "{}"));
         AtomicBoolean gaveWay = new AtomicBoolean();
-        events = new Events(catalog.ledger, Platform.system(() -> {
-            gaveWay.set(true);
-            return Duration.ofMinutes(1);
-        }));
+        events = new Events(
+                catalog.ledger,
+                Platform.system(
+                        () -> {
+                            gaveWay.set(true);
+                            return Duration.ofMinutes(1);
+                        },
+                        task -> task));
 
         assertThat(after(start)).hasSize(1000);
         assertThat(gaveWay).isFalse();

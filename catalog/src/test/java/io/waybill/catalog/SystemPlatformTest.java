@@ -13,7 +13,7 @@ class SystemPlatformTest {
     void backgroundWorkPausesWhileCommitsWaitButNotForEver(int looksWhileTheyWait, int expectedLooks) {
         AtomicInteger looks = new AtomicInteger();
 
-        Platform.system(() -> Duration.ofSeconds(looks.getAndIncrement() < looksWhileTheyWait ? 1 : 0))
+        Platform.system(() -> Duration.ofSeconds(looks.getAndIncrement() < looksWhileTheyWait ? 1 : 0), task -> task)
                 .giveWay();
 
         assertThat(looks).hasValue(expectedLooks);

@@ -18,6 +18,7 @@ import io.waybill.catalog.health.HealthScan;
 import io.waybill.catalog.upkeep.Chore;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.UnavailableException;
+import io.waybill.ledger.WatchedLedger;
 import io.waybill.ledger.raft.MachineClock;
 import io.waybill.ledger.raft.Member;
 import io.waybill.ledger.raft.RaftConfig;
@@ -131,7 +132,7 @@ public final class Node implements AutoCloseable {
                         .archive(archive.config())
                         .batching(PacedPolling::pause, PacedPolling::new)
                         .mayReach(seams.mayReach())));
-        Ledger ledger = seams.ledger().apply(raft);
+        Ledger ledger = new WatchedLedger(seams.ledger().apply(raft), metrics.costs());
         format = new ClusterFormat(raft, config.id());
         seals = new WarehouseSeals(raft, storage, config.catalog().warehouses());
         seals.enforce();
@@ -158,8 +159,9 @@ public final class Node implements AutoCloseable {
         ClusterApi cluster =
                 new ClusterApi(config.id(), raft, liveness, security::uriOf, config.backupDirectory(), healthGauges);
 
-        catalog = new Catalog(ledger, storage, config.catalog(), Platform.system(this::commitDelay), this::askOwner);
-        events = new Events(ledger, Platform.system(this::commitDelay));
+        Platform platform = Platform.system(this::commitDelay, metrics.costs()::inherit);
+        catalog = new Catalog(ledger, storage, config.catalog(), platform, this::askOwner);
+        events = new Events(ledger, platform);
         admission = new Admission(access.atOwner(metrics.atOwner(catalog::handle)), catalog::isReplay, new Cores());
         liveness.watchSpeed(
                 new DryRun(admission::delay, List.of(storageProbe::read, raft::awaitDisk)),
@@ -179,6 +181,7 @@ public final class Node implements AutoCloseable {
         metrics.watchBytesSent("nodes", raft.messenger()::bytesSent);
         if (storage instanceof WholeFileIO builtIn) {
             metrics.watchBytesSent("storage", builtIn::bytesWritten);
+            builtIn.watchRequests(metrics.costs()::askedStorage);
         }
     }
 

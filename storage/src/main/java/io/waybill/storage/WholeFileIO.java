@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.stream.Gatherers;
 import org.apache.iceberg.exceptions.AlreadyExistsException;
 import org.apache.iceberg.exceptions.NotFoundException;
@@ -40,6 +41,14 @@ public abstract class WholeFileIO implements DelegateFileIO {
 
     private final LongAdder bytesWritten = new LongAdder();
     private Map<String, String> properties = Map.of();
+    private transient volatile @Nullable Consumer<Verb> watcher;
+
+    public enum Verb {
+        GET,
+        HEAD,
+        PUT,
+        DELETE
+    }
 
     /** Some of a file's bytes, and the length of all of it. */
     public record Part(byte[] bytes, long fileLength) {}
@@ -65,6 +74,18 @@ public abstract class WholeFileIO implements DelegateFileIO {
     /** Of all the files that it has stored. */
     public long bytesWritten() {
         return bytesWritten.sum();
+    }
+
+    /** Tells of each request for a single file, on the thread that makes it. */
+    public void watchRequests(Consumer<Verb> watcher) {
+        this.watcher = watcher;
+    }
+
+    private void count(Verb verb) {
+        Consumer<Verb> current = watcher;
+        if (current != null) {
+            current.accept(verb);
+        }
     }
 
     @Override
@@ -95,6 +116,7 @@ public abstract class WholeFileIO implements DelegateFileIO {
     @Override
     public void deleteFile(String location) {
         try {
+            count(Verb.DELETE);
             delete(location);
         } catch (IOException e) {
             throw failure("delete", location, e);
@@ -145,6 +167,7 @@ public abstract class WholeFileIO implements DelegateFileIO {
         @Override
         public SeekableInputStream newStream() {
             try {
+                count(Verb.GET);
                 Part first = read(location, 0, FIRST_PART_BYTES);
                 if (first == null) {
                     throw missing();
@@ -178,6 +201,7 @@ public abstract class WholeFileIO implements DelegateFileIO {
 
         private OptionalLong lookUp() {
             try {
+                count(Verb.HEAD);
                 length = sizeOf(location);
                 return length;
             } catch (IOException e) {
@@ -235,6 +259,7 @@ public abstract class WholeFileIO implements DelegateFileIO {
         /** Fetches the part that the position is in, unless that is the file's end. */
         private boolean hasByte() throws IOException {
             if (position < part.fileLength && (position < partStart || position >= partStart + part.bytes.length)) {
+                count(Verb.GET);
                 Part next = WholeFileIO.this.read(location, position, PART_BYTES);
                 if (next == null || next.fileLength != part.fileLength || next.bytes.length == 0) {
                     throw new IOException(location + " changed while it was read");
@@ -322,6 +347,7 @@ public abstract class WholeFileIO implements DelegateFileIO {
             // Wrappers close more than once, and also after a refused write, which must not leave half a file.
             if (!stored && position <= MAX_FILE_BYTES) {
                 seal();
+                count(Verb.PUT);
                 WholeFileIO.this.write(location, blocks);
                 stored = true;
                 bytesWritten.add(position);

@@ -3,8 +3,6 @@ package io.waybill.catalog.simulation;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toSet;
 
-import java.util.stream.IntStream;
-import java.util.Set;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.waybill.catalog.names.Names;
 import io.waybill.ledger.Command;
@@ -25,10 +23,12 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.catalog.TableIdentifier;
@@ -166,7 +166,10 @@ final class Truth {
         boolean applied = replica.apply(List.of(entry)).getFirst() instanceof Verdict.Applied && command != null;
         now = applied && !command.edits().isEmpty() ? read(before) : before;
         states.add(now);
-        checked.add(now.tables.values().stream().filter(this::isChecked).map(Version::id).collect(toSet()));
+        checked.add(now.tables.values().stream()
+                .filter(this::isChecked)
+                .map(Version::id)
+                .collect(toSet()));
         if (applied) {
             listener.applied(command, before, now);
         }

@@ -173,6 +173,9 @@ class BenchTest {
             assertThat(Stream.of(
                             "cpu_cores", "to_clients_mb_per_s", "to_storage_mb_per_s", "storage_requests_per_commit"))
                     .allMatch(cost -> report.get("nodes").get(cost).asDouble() > 0);
+            assertThat(Stream.of("ledger_reads", "ledger_writes", "allocated_bytes"))
+                    .allMatch(count ->
+                            report.at("/nodes/counts_per_commit/" + count).asDouble() >= 1);
         }
     }
 

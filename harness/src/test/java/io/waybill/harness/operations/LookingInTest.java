@@ -22,6 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -249,6 +250,29 @@ class LookingInTest {
     }
 
     @Test
+    void aRequestIsChargedWithItsWorkOnOtherThreadsAndNodes() throws Exception {
+        List<String> series = List.of(
+                "waybill_ledger_reads_total{operation=\"append\"}",
+                "waybill_ledger_writes_total{operation=\"append\"}",
+                "waybill_storage_requests_total{operation=\"append\",verb=\"put\"}",
+                "waybill_forwards_total{operation=\"load_table\"}",
+                "waybill_allocated_bytes_total");
+        catalog.createTable(TableIdentifier.of(DEPOT, "counted"), SCHEMA);
+        Map<String, Double> before = new HashMap<>();
+        for (String name : series) {
+            before.put(name, total(name));
+        }
+
+        assertThat(append("counted", newKey(), "{}")).isEqualTo(200);
+        for (URI node : cluster.uris()) {
+            URI table = node.resolve("/v1/namespaces/depot/tables/counted");
+            http.send(HttpRequest.newBuilder(table).build(), BodyHandlers.discarding());
+        }
+
+        assertThat(series).allSatisfy(name -> assertThat(total(name)).as(name).isGreaterThan(before.get(name)));
+    }
+
+    @Test
     void prometheusAcceptsTheMetricsAndEveryAlertNamesOneThatExists() throws Exception {
         commitTwiceAndConflict("drums");
         String metrics = scrape(operator.node());
@@ -321,6 +345,18 @@ class LookingInTest {
     }
 
     /** Creates a table, and sends it two commits, a replay and a conflict. Returns the second commit's key. */
+    private double total(String series) throws Exception {
+        double sum = 0;
+        for (URI node : cluster.uris()) {
+            sum += scrape(node)
+                    .lines()
+                    .filter(line -> line.startsWith(series + " "))
+                    .mapToDouble(line -> Double.parseDouble(line.substring(series.length())))
+                    .sum();
+        }
+        return sum;
+    }
+
     private UUID commitTwiceAndConflict(String table) throws Exception {
         catalog.createTable(TableIdentifier.of(DEPOT, table), SCHEMA);
         UUID second = newKey();

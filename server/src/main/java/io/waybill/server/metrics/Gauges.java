@@ -10,6 +10,7 @@ import io.micrometer.core.instrument.binder.MeterBinder;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
 import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
+import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.waybill.catalog.Catalog;
 import io.waybill.ledger.raft.LogSyncs;
 import io.waybill.ledger.raft.RaftLedger;
@@ -96,6 +97,7 @@ public record Gauges(
                 () -> catalog.upkeep().waitingRetentions());
         storage.bindTo(to);
         new JvmMemoryMetrics().bindTo(to);
+        new UptimeMetrics().bindTo(to);
         new ProcessorMetrics().bindTo(to);
         new FileDescriptorMetrics().bindTo(to);
     }

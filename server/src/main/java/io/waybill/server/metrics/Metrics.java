@@ -18,6 +18,7 @@ import io.waybill.catalog.Reply;
 import io.waybill.catalog.Request;
 import io.waybill.catalog.owner.Stages;
 import io.waybill.catalog.owner.Stages.Stage;
+import io.waybill.protocol.Headers;
 import io.waybill.server.api.Service;
 import io.waybill.server.http.Route;
 import io.waybill.server.http.Route.Access;
@@ -56,6 +57,7 @@ public final class Metrics implements AutoCloseable {
             stage -> timer("waybill.commit.stage", "A commit's time in each stage, at its table's owner")
                     .tag("stage", label(stage))
                     .register(registry));
+    private final Costs costs = new Costs(registry);
     private final Rates rates = new Rates();
     /** The registry holds a counter's source only weakly. */
     private final List<LongSupplier> sources = new CopyOnWriteArrayList<>();
@@ -73,6 +75,10 @@ public final class Metrics implements AutoCloseable {
         }
         var _ = clock.scheduleAtFixedRate(() -> rates.endSecond(stageTimes()), 1, 1, SECONDS);
         var _ = clock.scheduleAtFixedRate(hotTables::endSlice, 1, HotTables.SLICE_SECONDS, SECONDS);
+    }
+
+    public Costs costs() {
+        return costs;
     }
 
     public void watch(MeterBinder gauges) {
@@ -116,6 +122,9 @@ public final class Metrics implements AutoCloseable {
                 if (Outcome.COMMITS.contains(request.operation())) {
                     rates.record(outcome, took);
                 }
+                if (reply.headers().containsKey(Headers.OWNER)) {
+                    costs.forwarded(request.operation());
+                }
                 if (reply.headers().containsKey(SERVER_TIMING)) {
                     rates.recordAnswer(took);
                 }
@@ -126,7 +135,8 @@ public final class Metrics implements AutoCloseable {
 
     /** Wraps this node's catalog. A table's owner sees all of a writer's attempts, whichever nodes they came through. */
     public Function<Request, Reply> atOwner(Function<Request, Reply> untimed) {
-        Function<Request, Reply> catalog = untimed.andThen(this::withStages);
+        Function<Request, Reply> catalog =
+                request -> withStages(costs.charge(request.operation(), () -> untimed.apply(request)));
         return request -> {
             if (request.relayed()
                     || (request.operation() != Operation.COMMIT_TABLE && request.operation() != Operation.APPEND)) {
@@ -205,7 +215,7 @@ public final class Metrics implements AutoCloseable {
         return Timer.builder(name).description(description).serviceLevelObjectives(BUCKETS);
     }
 
-    private static String label(Enum<?> value) {
+    static String label(Enum<?> value) {
         return value.name().toLowerCase(Locale.ROOT);
     }
 }

@@ -24,11 +24,16 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
 
 /** Asks the nodes and blob services, over the network, what only they know of a run. */
 public final class ClusterMeter {
     private static final Pattern TERM = Pattern.compile("^waybill_term (\\S+)", Pattern.MULTILINE);
+    private static final Pattern COUNT = Pattern.compile(
+            "^waybill_(ledger_reads|ledger_writes|forwards|allocated_bytes)_total\\S* (\\S+)", Pattern.MULTILINE);
+    private static final Pattern STARTED = Pattern.compile("^process_start_time_seconds (\\S+)", Pattern.MULTILINE);
     private static final long EVERY_MICROS = 200_000;
 
     private final Run run;
@@ -55,9 +60,11 @@ public final class ClusterMeter {
             OptionalLong firstTerm = meter.term();
             clock.sleepUntil(micros(run.workload().warmupSeconds()));
             Map<String, Long> before = meter.storageCounts();
+            List<String> metricsBefore = meter.metrics();
             clock.sleepUntil(micros(run.workload().durationSeconds()));
             Map<String, Long> counts = meter.storageCounts();
             counts.replaceAll((name, count) -> count - before.getOrDefault(name, 0L));
+            Map<String, Double> nodeCounts = countsBetween(metricsBefore, meter.metrics());
             List<Outage> seen = faults.join();
             OptionalLong lastTerm = meter.term();
             return new ClusterRecord(
@@ -66,23 +73,55 @@ public final class ClusterMeter {
                             ? (lastTerm.getAsLong() - firstTerm.getAsLong()) % RaftStatus.BLOCK_OF_TERMS
                             : null,
                     counts,
+                    nodeCounts,
                     writes.stream().mapToDouble(CompletableFuture::join).max().orElse(0));
         }
     }
 
     private OptionalLong term() {
+        return metrics().stream()
+                .flatMap(node -> TERM.matcher(node).results())
+                .mapToLong(term -> (long) Double.parseDouble(term.group(1)))
+                .max();
+    }
+
+    /** Each node's, which is empty if it does not answer. */
+    private List<String> metrics() {
         String token = run.target().properties().get("token");
         Message request = Message.of("GET", "/metrics");
         return run.target().uris().stream()
                 .filter(_ -> run.target().waybill())
-                .flatMap(node -> TERM.matcher(ask(
-                                        courier,
-                                        node,
-                                        token == null ? request : request.with("Authorization", "Bearer " + token))
-                                .text())
-                        .results())
-                .mapToLong(term -> (long) Double.parseDouble(term.group(1)))
-                .max();
+                .map(node -> ask(
+                                courier,
+                                node,
+                                token == null ? request : request.with("Authorization", "Bearer " + token))
+                        .text())
+                .toList();
+    }
+
+    /** Null unless every node has run throughout, since a restart loses its counts. */
+    private static @Nullable Map<String, Double> countsBetween(List<String> before, List<String> after) {
+        List<String> starts = startsIn(before);
+        if (starts.size() != before.size() || !starts.equals(startsIn(after))) {
+            return null;
+        }
+        Map<String, Double> counts = countsIn(after);
+        countsIn(before).forEach((name, count) -> counts.merge(name, -count, Double::sum));
+        return counts;
+    }
+
+    private static List<String> startsIn(List<String> metrics) {
+        return metrics.stream()
+                .flatMap(node -> STARTED.matcher(node).results())
+                .map(start -> start.group(1))
+                .toList();
+    }
+
+    private static Map<String, Double> countsIn(List<String> metrics) {
+        return metrics.stream()
+                .flatMap(node -> COUNT.matcher(node).results())
+                .collect(Collectors.toMap(
+                        count -> count.group(1), count -> Double.parseDouble(count.group(2)), Double::sum));
     }
 
     /** The requests of all but the generator, by method, and the connections that were refused. */

@@ -3,6 +3,7 @@ package io.waybill.harness.bench.report;
 import com.google.common.collect.Maps;
 import io.waybill.harness.bench.log.Reading.Use;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +16,8 @@ record NodeCost(
         Map<String, Double> storageRequestsPerS,
         double cpuMsPerCommit,
         double bytesPerCommit,
-        double storageRequestsPerCommit) {
+        double storageRequestsPerCommit,
+        Map<String, Double> countsPerCommit) {
     /** Null if no node's machine was read, or nothing landed. */
     static @Nullable NodeCost of(Map<String, Use> services, ClusterRecord cluster, double seconds, double commitsPerS) {
         Use all = services.values().stream().filter(Use::node).reduce(Use::plus).orElse(null);
@@ -34,6 +36,9 @@ record NodeCost(
                 requests,
                 all.cpuSeconds() * 1000 / commits,
                 (all.toClients() + all.toStorage() + all.toNodes()) / commits,
-                requests.values().stream().mapToDouble(Double::doubleValue).sum() / commitsPerS);
+                requests.values().stream().mapToDouble(Double::doubleValue).sum() / commitsPerS,
+                new TreeMap<>(Maps.transformValues(
+                        Objects.requireNonNullElse(cluster.nodeCounts(), Map.<String, Double>of()),
+                        count -> count / commits)));
     }
 }

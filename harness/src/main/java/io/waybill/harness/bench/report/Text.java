@@ -164,6 +164,13 @@ public final class Text {
             line(
                     "For each commit, with the loads beside it, that is %.2f ms, %.1f KB and %.1f requests to storage.",
                     nodes.cpuMsPerCommit(), nodes.bytesPerCommit() / 1000, nodes.storageRequestsPerCommit());
+            if (!nodes.countsPerCommit().isEmpty()) {
+                line(
+                        "By their own counts: %s.",
+                        Joiner.on(", ")
+                                .withKeyValueSeparator(" ")
+                                .join(Maps.transformValues(nodes.countsPerCommit(), Text::number)));
+            }
         }
         report.limits()
                 .forEach(limit -> line(
