@@ -26,6 +26,11 @@
 
 The mapping has a property, `waybill.remap.enabled`, because a wrong mapping can only be corrected by changing how live files read.
 
+## Holes in the first fix
+
+Its tester, a model, found two with real engines. A tag was taken to be free, since it has its own schema, but the mapping is the table's: after the advised rewrite and a rename, the tag read `1, null, B` for `1, A, B`.
+And names were compared by case, while Trino folds them, so adding `A` after renaming `a` made the table unreadable there. Tags are now searched at a change of the mapping, and a name that is newly given in another case counts as moved.
+
 ## Cost
 
 A plain append or load does nothing more. An upsert to a table that has ever dropped a column decodes its own delete manifests. A drop of a column reads each branch's delete manifests.
@@ -33,5 +38,6 @@ Moving a mapped name reads every live file's footer if none is at fault. None of
 
 ## Left
 
+Time travel to a snapshot without a ref is not protected. That would read all of history at one change, and ban the name until an expiry.
 No earlier mapping is stored, so a rollback infers it from the schemas. It misses a mapping that was removed after the imported files were compacted away, and a name or default whose schemas a clean-up has removed.
 A register sees only each head's schema, so it misses a change that later commits in the other catalog have covered.

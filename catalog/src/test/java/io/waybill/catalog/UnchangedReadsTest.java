@@ -38,6 +38,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No change of definition, move of a branch or register changes how live files read. */
 class UnchangedReadsTest extends OnOneTable {
@@ -156,6 +157,35 @@ class UnchangedReadsTest extends OnOneTable {
         table.newRewrite().deleteFile(imported).addFile(fileWithColumns(table)).commit();
         assertLands(commit(Prepared.of(table, reuse)));
         assertRefused(setMain(old), MOVED);
+    }
+
+    @Test
+    void aTagsImportedValuesKeepTheirColumnsToo() throws IOException {
+        long imported = importAndRewrite();
+        table.manageSnapshots().createTag("audit", imported).commit();
+        table.updateSchema().deleteColumn("v").deleteColumn("part").commit();
+
+        assertRefused(alter(it -> it.addColumn("v", Types.LongType.get())), "tag audit", MOVED);
+        table.manageSnapshots().removeTag("audit").commit();
+        assertLands(alter(it -> it.addColumn("v", Types.LongType.get())));
+    }
+
+    @Test
+    @ExpectedToFail("One name mapping serves every snapshot, and only refs' files are searched")
+    void soDoThoseOfASnapshotThatNoRefHas() throws IOException {
+        importAndRewrite();
+        table.updateSchema().deleteColumn("v").commit();
+
+        assertRefused(alter(it -> it.addColumn("v", Types.LongType.get())), MOVED);
+    }
+
+    @Test
+    void anImportedNameIsNotGivenAgainInAnotherCase() throws IOException {
+        importFile();
+        table.updateSchema().renameColumn("v", "w").commit();
+
+        assertRefused(alter(it -> it.addColumn("V", Types.LongType.get())), MOVED);
+        assertLands(alter(it -> it.renameColumn("w", "V")));
     }
 
     @Test
@@ -312,6 +342,14 @@ class UnchangedReadsTest extends OnOneTable {
                 .commit();
         table.newAppend().appendFile(imported).commit();
         return imported;
+    }
+
+    /** Returns the last snapshot that has the imported file. */
+    private long importAndRewrite() throws IOException {
+        DataFile imported = importFile();
+        long old = table.currentSnapshot().snapshotId();
+        table.newRewrite().deleteFile(imported).addFile(fileWithColumns(table)).commit();
+        return old;
     }
 
     private DeleteFile deleteBy(String column) {

@@ -1,16 +1,19 @@
 package io.waybill.tables.commit.schema;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import io.waybill.tables.files.Warehouse;
 import io.waybill.tables.footer.Footer;
 import io.waybill.tables.footer.Footers;
 import io.waybill.tables.manifest.Manifest;
 import io.waybill.tables.state.Definition;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
@@ -33,15 +36,27 @@ record MovedNames(Map<Name, Integer> former, Set<Name> moved) implements Misread
 
     private static final int TOP_LEVEL = -1;
 
-    record Name(int parentId, String text) {}
+    record Name(int parentId, String text) {
+        Name folded() {
+            return new Name(parentId, text.toLowerCase(Locale.ROOT));
+        }
+    }
 
-    /** Those that one change of the mapping moves or removes. */
-    static Optional<Misreading> between(TableMetadata before, TableMetadata after) {
+    static boolean isRemapped(TableMetadata before, TableMetadata after) {
+        return !Objects.equals(mappingOf(before), mappingOf(after));
+    }
+
+    /**
+     * Those that one change of the mapping moves or removes.
+     *
+     * @param reader the schema by which the files are read
+     */
+    static Optional<Misreading> between(TableMetadata before, TableMetadata after, Schema reader) {
         String old = mappingOf(before);
         String current = mappingOf(after);
         return old == null || old.equals(current)
                 ? Optional.empty()
-                : of(idsIn(old), current == null ? Map.of() : idsIn(current), after);
+                : of(idsIn(old), current == null ? Map.of() : idsIn(current), reader, after);
     }
 
     /** Those that have moved since a snapshot's schema. No earlier mapping is kept, but its names were the schemas'. */
@@ -56,23 +71,35 @@ record MovedNames(Map<Name, Integer> former, Set<Name> moved) implements Misread
                 .filter(older -> older.schemaId() < written.schemaId())
                 .forEach(older -> idsIn(MappingUtil.create(older)).forEach(former::putIfAbsent));
         former.keySet().retainAll(current.keySet());
-        current.forEach(former::putIfAbsent);
-        return of(former, current, table.metadata());
+        return of(former, current, table.metadata().schema(), table.metadata());
     }
 
-    /** A name does not count if the table shows neither the column that had it nor the one that has it. */
-    private static Optional<Misreading> of(Map<Name, Integer> former, Map<Name, Integer> current, TableMetadata table) {
-        Set<Name> moved = former.keySet().stream()
-                .filter(name -> !Objects.equals(former.get(name), current.get(name)))
-                .filter(name -> isShown(former.get(name), table) || isShown(current.get(name), table))
-                .collect(Collectors.toSet());
+    /**
+     * A name does not count if the reader shows neither the column that had it nor the one that has it. Trino ignores case,
+     * and fails if two columns have one name, so it does count if another column has newly got it in another case.
+     */
+    private static Optional<Misreading> of(
+            Map<Name, Integer> former, Map<Name, Integer> current, Schema reader, TableMetadata table) {
+        SetMultimap<Name, Integer> given = HashMultimap.create();
+        current.forEach((name, id) -> {
+            if (!former.containsKey(name)) {
+                given.put(name.folded(), id);
+            }
+        });
+        Set<Name> moved = new HashSet<>();
+        former.forEach((name, id) -> {
+            Integer now = current.get(name);
+            if (id.equals(now)
+                    ? !Set.of(id).containsAll(given.get(name.folded()))
+                    : reader.findField(id) != null || (now != null && reader.findField(now) != null)) {
+                moved.add(name);
+            }
+        });
+        Map<Name, Integer> ids = new HashMap<>(current);
+        ids.putAll(former);
         return moved.isEmpty() || table.propertyAsBoolean(ALLOWED, false)
                 ? Optional.empty()
-                : Optional.of(new MovedNames(former, moved));
-    }
-
-    private static boolean isShown(@Nullable Integer columnId, TableMetadata table) {
-        return columnId != null && table.schema().findField(columnId) != null;
+                : Optional.of(new MovedNames(ids, moved));
     }
 
     @Override

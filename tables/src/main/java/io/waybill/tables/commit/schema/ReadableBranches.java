@@ -12,6 +12,7 @@ import io.waybill.tables.manifest.Manifest;
 import io.waybill.tables.manifest.Manifests;
 import io.waybill.tables.state.Definition;
 import io.waybill.tables.state.Draft;
+import io.waybill.tables.state.HeadTag;
 import io.waybill.tables.state.Lineage;
 import io.waybill.tables.state.SnapshotInfo;
 import java.util.ArrayList;
@@ -37,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A branch that stays where it was is compared with the last definition, and one that moves with its new head's
  * {@linkplain SnapshotSchema schema}. Files are read only if that comparison finds a difference, so a plain commit reads
- * none. A tag is free, since it is read by its snapshot's schema. {@link NewFileTypes} judges the files that a request
+ * none. A tag is read by its snapshot's schema, so only the name mapping concerns it. {@link NewFileTypes} judges the files that a request
  * adds. It serves all attempts of one request.
  */
 public final class ReadableBranches {
@@ -80,6 +81,27 @@ public final class ReadableBranches {
         }
         if (before != null) {
             SpecChanges.require(draft, before, files);
+            if (isRedefined
+                    && MovedNames.isRemapped(
+                            before.metadata(), draft.definition().metadata())) {
+                draft.refs().forEach((name, ref) -> requireNames(name, ref, draft, before));
+            }
+        }
+    }
+
+    /** A tag has its snapshot's schema, but the table's name mapping. */
+    private void requireNames(String name, SnapshotRef ref, Draft draft, Definition before) {
+        SnapshotInfo tagged = ref.isTag() ? draft.lineage().snapshot(ref.snapshotId()) : null;
+        if (tagged == null || HeadTag.is(name, ref)) {
+            return;
+        }
+        Definition table = draft.definition();
+        Schema reader = Objects.requireNonNullElse(SnapshotSchema.of(tagged, table), schemaOf(draft));
+        Optional<String> fault = MovedNames.between(before.metadata(), table.metadata(), reader)
+                .flatMap(doubt -> find(doubt, tagged, () -> files.readableManifestsOf(tagged, draft.lineage()), table));
+        if (fault.isPresent()) {
+            throw Refusal.badRequest(
+                    "Unless it is dropped, tag %s would hold files in which %s".formatted(name, fault.get()));
         }
     }
 
@@ -150,7 +172,8 @@ public final class ReadableBranches {
             List<Misreading> doubts = new ArrayList<>();
             ChangedDefaults.since(former, before.metadata().lastColumnId(), table)
                     .ifPresent(doubts::add);
-            MovedNames.between(before.metadata(), table.metadata()).ifPresent(doubts::add);
+            MovedNames.between(before.metadata(), table.metadata(), schemaOf(draft))
+                    .ifPresent(doubts::add);
             if (hasMoved) {
                 MovedNames.since(former, table).ifPresent(doubts::add);
             }
@@ -260,8 +283,7 @@ public final class ReadableBranches {
 
     private static boolean readsAlike(Definition before, Draft draft) {
         return before.schemaJson().equals(draft.definition().schemaJson())
-                && MovedNames.between(before.metadata(), draft.definition().metadata())
-                        .isEmpty();
+                && !MovedNames.isRemapped(before.metadata(), draft.definition().metadata());
     }
 
     private static boolean mayHaveDroppedKeys(TableMetadata table) {
