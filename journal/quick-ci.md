@@ -32,8 +32,13 @@ So 32 cores need 7.8 minutes at least, and 16 slots need 13.5. The slots were th
 | Small classes share a JVM (those under 20 s, outside `harness`) | 266 classes: 823 s of CPU, 926 s in slots | 269 classes: 389 and 666 s |
 | The client's classes share a cluster | About 40 s of CPU to start each | Once for each JVM. `SkippedRunsTest` went from 18 s to 4 s |
 | Fixtures for old data | Six releases built, and a wait of five minutes | One built. `FirstReleaseUpgradeTest` went from 348 s to 98 s, making its fixture included |
-| The lint without C2, and with the parallel collector (up to `tables`, four threads) | 124 s of CPU, 37 s | 59 s of CPU, 43 s |
+| The lint without C2, and with the parallel collector (up to `tables`, four threads) | 124 s of CPU, 37 s | 59 s of CPU, 43 s. The whole lint went from 479 s of CPU to 242 |
 | `LongHistoryTest` makes its 510 snapshots from 15 threads | 232 s of CPU, 113 s | 109 s of CPU, 30 s |
+
+A whole run from a fresh clone with the fixtures and the shared JVMs, but before the other three changes, took 36 s to build and 1,424 s for
+513 jobs, at a load of about 150 from other work. Its 15,931 s of CPU cannot be set beside the first run's: it had 17 more jobs, and the engines' tests,
+which these changes do not touch, cost 18% more. Sharing the client's cluster gained less than hoped there, since most of its JVMs took only two to four classes.
+From these figures a quiet machine should need 10 to 12 minutes. That is an estimate.
 
 From a fresh clone with warm caches, the queue starts after 36 s on 8 cores, so the build was left alone.
 
