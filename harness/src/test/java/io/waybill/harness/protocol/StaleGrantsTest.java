@@ -24,7 +24,7 @@ class StaleGrantsTest {
     private static final String TABLE = "/v1/namespaces/db/tables/open";
 
     @Test
-    void aGrantStaysWithItsNameThroughARename(@TempDir Path dir) throws Exception {
+    void aGrantOpensNeitherTableAfterASwap(@TempDir Path dir) throws Exception {
         try (SecureCluster cluster = new SecureCluster(dir, 1, Map.of());
                 RESTCatalog admin = cluster.open(new RESTCatalog(), "credential", ADMIN)) {
             Rest reader = cluster.withToken(cluster.token(grantRead(cluster, admin)), 0);
@@ -36,7 +36,7 @@ class StaleGrantsTest {
 
             assertThat(reader.get(TABLE).status())
                     .as("a load of the table that took the name")
-                    .isEqualTo(200);
+                    .isEqualTo(403);
             assertThat(reader.get("/v1/namespaces/db/tables/moved").status())
                     .as("a load of the table that left the name")
                     .isEqualTo(403);
