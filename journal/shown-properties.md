@@ -27,7 +27,7 @@ An owner who types `FALSE` is still not heard.
 
 **Copies.** Showing the ban on both twins is simpler, but then a copy would stop its original's upkeep. So a register notes that it came beside a live twin. 0.5.0 noted nothing; there
 a twin that was created here is taken for the original. My first rule for that case counted dropped twins too, and took a table that had been unregistered and registered again for a copy
-of its own copy. Two twins that 0.5.0 both got by a register stay unprotected, and so does a copy that it got under another UUID. Waybill's clients see a copy's ban too, since their expiry spares only
+of its own copy. A tester then undropped a table whose file had been registered meanwhile, so a register also notes the last dropped twin. Two twins that 0.5.0 both got by a register stay unprotected, and so does a copy that it got under another UUID. Waybill's clients see a copy's ban too, since their expiry spares only
 what their own table reaches. They do not see that of an expiring table.
 
 **Nothing could be deleted.** The checks on an overtaken expiry looked needless, but two engines still overlap on a plain table, and a table object can be older than the setting. Their tests now hide

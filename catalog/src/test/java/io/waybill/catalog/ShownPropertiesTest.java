@@ -11,6 +11,7 @@ import io.waybill.catalog.names.Managed;
 import io.waybill.tables.cleanup.Retention;
 import io.waybill.tables.state.ShownProperties;
 import io.waybill.tables.state.WindowRule;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.apache.iceberg.IcebergBuild;
@@ -184,6 +185,23 @@ class ShownPropertiesTest {
         assertThat(loaded.get("full").asBoolean()).isFalse();
         assertThat(loaded.at("/metadata/properties/write.merge.isolation-level").asText())
                 .isEqualTo("snapshot");
+    }
+
+    @Test
+    void anUndropMakesACopyOfTheTableThatWasRegisteredMeanwhile() {
+        catalog.create("first", Map.of());
+        catalog.append("first");
+        String file =
+                metadata(catalog.send(Operation.UNREGISTER_TABLE, "first", "")).metadataFileLocation();
+        metadata(catalog.register("t", file));
+        catalog.advance(Duration.ofSeconds(1));
+        catalog.send(Operation.DROP_TABLE, "t", "");
+        assertThat(metadata(catalog.register("copy", file)).properties()).doesNotContainKey(GC_ENABLED);
+
+        assertThat(catalog.send(Operation.UNDROP_TABLE, "t", "").status()).isEqualTo(204);
+
+        assertThat(catalog.load("copy").properties()).containsEntry(GC_ENABLED, "false");
+        assertThat(catalog.load("t").properties()).doesNotContainKey(GC_ENABLED);
     }
 
     private Reply load(Map<String, String> parameters) {

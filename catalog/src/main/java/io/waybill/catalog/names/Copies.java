@@ -12,6 +12,7 @@ import io.waybill.tables.state.Head;
 import io.waybill.tables.state.Overlay;
 import io.waybill.tables.state.RowKind;
 import io.waybill.tables.state.TableState;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,11 +35,15 @@ public final class Copies {
      * @param replaced the table that it takes the name from
      */
     public static void record(Transaction transaction, Draft table, @Nullable Long replaced) {
+        Rows rows = transaction.uncheckedRows();
         List<String> adopted = Footprint.adopted(table.lineage().rows(), table.tableId());
         String uuid = table.definition().metadata().uuid();
-        if (liveTwins(transaction.uncheckedRows(), table.tableId(), uuid, adopted)
-                .anyMatch(id -> !id.equals(replaced))) {
+        if (liveTwins(rows, table.tableId(), uuid, adopted).anyMatch(id -> !id.equals(replaced))) {
             transaction.put(key(table.tableId()), new byte[0]);
+        } else {
+            // An undrop would make it the copy of that one.
+            Dropped.lastToGo(rows, Uuids.tables(rows, uuid))
+                    .ifPresent(dropped -> transaction.put(key(table.tableId()), Uuids.row(dropped)));
         }
     }
 
@@ -51,14 +56,19 @@ public final class Copies {
         Rows rows = ledger.rows();
         Boolean may = mayBeCopy.getIfPresent(table.definition());
         if (may == null) {
-            may = rows.get(key(table.id())) != null
+            byte[] row = rows.get(key(table.id()));
+            may = (row != null && row.length == 0)
                     || (Uuids.tables(rows, uuidOf(table)).size() > 1 && Footprint.hasAdopted(rows, table.id()));
             mayBeCopy.put(table.definition(), may);
         }
-        // Releases before 0.6.0 wrote no row. A twin that was created here is the original all the same.
-        return may
-                && liveTwins(rows, table.id(), uuidOf(table))
-                        .anyMatch(twin -> rows.get(key(table.id())) != null || !Footprint.hasAdopted(rows, twin));
+        return may && liveTwins(rows, table.id(), uuidOf(table)).anyMatch(twin -> isOriginal(rows, twin, table.id()));
+    }
+
+    /** Releases before 0.6.0 wrote no row. A twin that was created here is the original all the same. */
+    private static boolean isOriginal(Rows rows, long twin, long tableId) {
+        byte[] row = rows.get(key(tableId));
+        return (row != null && (row.length == 0 || Arrays.equals(row, Uuids.row(twin))))
+                || !Footprint.hasAdopted(rows, twin);
     }
 
     private static Stream<Long> liveTwins(Rows rows, long tableId, String uuid) {

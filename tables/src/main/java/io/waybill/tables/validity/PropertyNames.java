@@ -13,6 +13,8 @@ final class PropertyNames {
     private static final int LONGEST_COMPARED = 100;
 
     private static final List<String> SETTINGS = named(
+            "compaction.delete-files-left",
+            "compaction.small-files-left",
             "expire.enabled",
             "full-metadata-log.enabled",
             "history.window",
