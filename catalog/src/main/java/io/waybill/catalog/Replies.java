@@ -56,7 +56,7 @@ final class Replies {
     }
 
     /**
-     * The metadata file that a register names. Releases before a9b2637 kept no record of it, but a retry names it
+     * The metadata file that a register names. Releases up to 0.2.0 kept no record of it, but a retry names it
      * again.
      */
     private static List<String> registeredFile(Request request, @Nullable JsonNode sent) {

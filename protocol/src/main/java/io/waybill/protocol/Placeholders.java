@@ -34,7 +34,7 @@ public final class Placeholders {
     /** A validation passes if its walk ends at the first snapshot or at its own base, and this can be neither. */
     private static final long ABSENT = MARKER + 2;
 
-    /** The name of their manifest list in a client's copy. Up to release 60f72f1d, a copy had no other mark. */
+    /** The name of their manifest list in a client's copy. Up to release 0.4.0, a copy had no other mark. */
     public static final String LIST_IN_COPY = "this-copy-lacks-history-load-the-table-from-its-catalog";
 
     private static final String LABEL = "waybill.history.placeholder";

@@ -8,7 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /**
- * Holds deletions back for the backup that was saved before an upgrade, since releases before a9b2637 recorded no
+ * Holds deletions back for the backup that was saved before an upgrade, since releases up to 0.2.0 recorded no
  * hold.
  */
 final class UpgradeHold {

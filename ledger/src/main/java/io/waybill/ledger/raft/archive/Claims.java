@@ -56,7 +56,7 @@ final class Claims {
         this.site = site.getBytes(UTF_8);
     }
 
-    /** Whether this history may have archived at the site. Each claim's row names its own, except under release 60f72f1d. */
+    /** Whether this history may have archived at the site. Each claim's row names its own, except under release 0.4.0. */
     boolean mayHaveUsedSite() {
         ledger.sync().join();
         List<byte[]> sites = new ArrayList<>();

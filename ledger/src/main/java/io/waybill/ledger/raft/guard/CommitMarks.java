@@ -27,7 +27,7 @@ import java.util.stream.IntStream;
 final class CommitMarks {
     static final int LANES = 8;
 
-    /** Release 6335daf named each mark after its term and index. */
+    /** Release 0.3.0 named each mark after its term and index. */
     private static final Pattern RELEASED_NAME = Pattern.compile(".*/(\\d{1,18})-(\\d{1,18})");
 
     private static final class Lane {
@@ -60,7 +60,7 @@ final class CommitMarks {
     }
 
     /**
-     * Waits for storage. It lists what 6335daf left only until a lane has a file, which then covers that.
+     * Waits for storage. It lists what 0.3.0 left only until a lane has a file, which then covers that.
      *
      * @param owner the cluster and the node, as a path
      */

@@ -317,7 +317,7 @@ public final class Marks {
         return name.replaceFirst("~.*", "");
     }
 
-    /** The first name is the only one that 6335daf used. */
+    /** The first name is the only one that 0.3.0 used. */
     private static String backgroundName(String owner, int turn) {
         int place = Math.floorMod(turn, NAMES);
         return place == 0 ? owner : owner + "~" + place;
