@@ -295,6 +295,17 @@ def test_an_append_under_an_overwrites_number_is_not_called_done(
     assert len(ids(table)) == 1
 
 
+def test_nor_is_a_delete_by_the_overwrites_own_filter(cluster: Cluster, name: str) -> None:
+    table = ours(*cluster.uris).create_table(name, SCHEMA)
+    table.append(rows(1, 2))
+    for _ in ("the run", "its rerun"):
+        table.overwrite(rows(1), "id = 1", RUN)
+
+    with pytest.raises(RESTError, match="another change"):
+        table.delete("id = 1", RUN)
+    assert ids(table) == [1, 2]
+
+
 def test_the_rerun_of_an_overwrite_that_found_no_rows_is_done(cluster: Cluster, name: str) -> None:
     table = ours(*cluster.uris).create_table(name, SCHEMA)
     with pytest.warns(UserWarning, match="did not match any records"):

@@ -176,10 +176,9 @@ class WaybillTransaction(Transaction):
                 pass
         self._assert_branches_read()
         named = [summary for summary in _summaries(self._updates) if summary[WRITER] is not None]
-        steps = ",".join(self._steps) if named else ""
-        if self._removes:
-            # A rerun may lack steps, so a plain append would pass for the rerun of an overwrite.
-            steps = steps.replace(Operation.APPEND.value, "refill")
+        # A rerun may lack steps, so a plain append or delete would pass for the rerun of an overwrite.
+        prefix = "refill-" if self._removes and Operation.APPEND.value in self._steps else ""
+        steps = ",".join(prefix + step for step in self._steps) if named else ""
         for summary in named:
             summary[STEPS] = steps
         with stating(steps):
