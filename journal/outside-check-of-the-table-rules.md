@@ -18,7 +18,7 @@ with Spark (stock and with Waybill's client), Trino, Flink, Iceberg's Java libra
 | 9 | A Python delete under the number of an overwrite with the same filter was told "done" | Wrong answer | [Fixed](bugs/python-append-under-an-overwrites-number.md) |
 | 10 | A static `INSERT OVERWRITE` got 400 after an equality delete without rows and an empty commit | Refusal, new | It was a known issue, and now has an upgrade step |
 
-Finds 1 and 8 ran again without their trigger and on 0.5.0, and showed in neither. Find 2 held without its trigger. The others had no such controls, and 4 to 7 and 10 were each seen once before their fix. All but 3 and 10 were tried again on the fixed code.
+Finds 1 and 8 ran again without their trigger and on 0.5.0, and showed in neither. Find 2 held without its trigger. The others had no such controls, and 4 to 7 and 10 were each seen once before their fix. All but 10 were tried again on the fixed code.
 
 Three of the five new faults came from properties that are shown and not stored, and a fourth from a list of names. Whoever shows another property should ask what a user who sets that same value expects, and what else reads it.
 
@@ -28,6 +28,7 @@ Three of the five new faults came from properties that are shown and not stored,
 | --- | --- | --- |
 | Random statements, with the rows compared to a model after each: inserts, upserts, updates, deletes, compactions with and without dangling deletes, rewrites of deletes and manifests, rollbacks, expiry, an upgrade to format 3. The second half added windows, branches, overwrites and explicit modes | 28 tables of 30 steps | No wrong row. No UPDATE or DELETE was taken for a MERGE |
 | Flink upserting while Spark and Trino update, merge, delete and compact other keys of the same files. Half of the tables were copy-on-write | 8 tables of 22 s | No wrong row. The new refusal of copies struck 4 times, and the engines' own validation far more often |
+| The same after the fix of find 8, on tables with only a key, whose sink upserts by a hint | 6 tables of 22 s | No wrong row. The refusal struck 6 times |
 | Real MERGEs under `no-merges`, by stock Spark and Trino on formats 2 and 3, and by a writer and an appender with vended keys | | Each withdrew it. A MERGE through Waybill's client did not, nor did Spark's insert-only one |
 | Each pair of writes under one number | 64 in Java, 128 in Python | Only find 9, and [the Java case that must stay](bugs/python-append-under-an-overwrites-number.md) |
 | A writer in a managed namespace, through Spark and Trino | | Creates, replaces, renames, tags and branches landed. No attempt to loosen took effect, with forged markers either |
@@ -54,11 +55,11 @@ Every existing test that those fixes changed was read. None hides a failure. The
 
 - Trino's `remove_orphan_files` ignores `gc.enabled`. Run on a copy, it deleted the original's newer files. No request comes first, and the manual forbids it in a shared location.
 - A table with only a window still drops a stock Java client's `gc.enabled=false`, and an upsert table its `merge-on-read`.
+- A writer's request that left main's own retention out removed it. That is [meant](protection.md), and the manual now says so.
 
 ## Not tried
 
 - A copy with paths of its own, as from `rewrite_table_path`. By reading, it is shown `gc.enabled=false` needlessly.
-- A writer that leaves main's own retention out of a request. By reading, that shortens it to the table's.
 - An UPDATE that also drops old position deletes, which may pass for a MERGE.
 - A staged snapshot that is published across a change of defaults or of the name mapping.
 - DuckDB, Kafka Connect, older Iceberg releases, encrypted tables, and these rules during a rolling upgrade.
