@@ -28,6 +28,7 @@ import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.rest.RESTCatalog;
 import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.AfterEach;
@@ -141,6 +142,41 @@ class ConsoleExplainsTest {
         assertThat(append("quiet", "{}")).isEqualTo(200);
         browser.press("refresh").awaitText("1 of 1 snapshots");
         assertThat(browser.text()).doesNotContain("Starving writers");
+    }
+
+    @Test
+    void transactionsCountAtEachTableAndAWriterThatKeepsGivingUpIsTrouble() throws Exception {
+        create("orders");
+        create("eu.lines");
+        String part = "{\"identifier\": {\"namespace\": [\"depot\"], \"name\": \"%s\"}, \"append\": {}}";
+        String both = "{\"table-changes\": [%s, %s]}".formatted(part.formatted("orders"), part.formatted("eu.lines"));
+        // It never loses twice in a row, so it does not starve.
+        for (int i = 0; i < 5; i++) {
+            assertThat(append("orders", LOSING)).isEqualTo(409);
+            assertThat(append("eu.lines", "{\"data-files\": 7}")).isEqualTo(400);
+            assertThat(append("absent", "{}")).isEqualTo(404);
+            assertThat(post("/v1/transactions/append", newKey(), both)).isEqualTo(200);
+        }
+
+        browser.awaitText(
+                "5 of 10 at depot.orders got a conflict", "5 of 10 at depot.eu\\.lines were refused", "commit p99");
+        assertThat(browser.text()).doesNotContain("No trouble", "absent");
+        browser.submit("q", "depot.eu\\.lines").awaitText("1 to 1 of 1");
+    }
+
+    @Test
+    void aTablesPageShowsItsLayoutAndItsAddressOutlivesARename() {
+        Table table = create("scans");
+        table.updateSchema().addColumn("depot", Types.LongType.get()).commit();
+        table.updateSpec().addField(Expressions.bucket("depot", 4)).commit();
+        table.replaceSortOrder().desc("depot").commit();
+        browser.run("location.hash = 'view=table&namespace=depot&name=scans'")
+                .awaitText("Partitioned by\nbucket(4, depot)", "Sorted by\ndepot desc");
+
+        catalog.renameTable(TableIdentifier.of("depot", "scans"), TableIdentifier.of("depot", "renamed"));
+        create("scans");
+
+        browser.run("location.reload()").awaitText("renamed", table.uuid().toString());
     }
 
     @Test

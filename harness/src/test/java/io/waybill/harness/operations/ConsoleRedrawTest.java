@@ -19,12 +19,12 @@ import org.junit.jupiter.api.io.TempDir;
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class ConsoleRedrawTest {
     private static final String SCRIPTED = """
-            const tally = {commits: 1, conflicts: 0, replays: 0, 'longest-wait-ms': 1};
+            const tally = {commits: 1, conflicts: 0, refusals: 0, replays: 0, 'longest-wait-ms': 1};
             window.node = {id: 'n1', role: 'leader', state: 'ready',
               vitals: {'storage-ms': 30, 'disk-ms': 1, 'core-wait-ms': 0, weight: 100}};
             window.second = {commits: 1, conflicts: 0, 'p50-ms': 9, 'p99-ms': 9, 'answer-ms': 9,
               requests: 1, failed: 0, shed: 0, stages: {commits: 1, micros: {log: 9000}}};
-            window.overview = {nodes: [node], seconds: [second, second], starving: [],
+            window.overview = {nodes: [node], seconds: [second, second], starving: [], latency: {'p99-ms': 9, 'max-ms': 9},
               tables: ['a', 'b', 'c'].map((name) => ({namespace: ['depot'], name, tally, writers: []}))};
             const realFetch = fetch;
             window.fetch = async (path, options) => {
@@ -120,13 +120,63 @@ class ConsoleRedrawTest {
     }
 
     @Test
+    void theHeadlineIsThePercentileOfAllCommitsAndNotOfATypicalSecond() {
+        browser.run("overview.latency = {'p99-ms': 1400, 'max-ms': 2100}")
+                .awaitText("1.4 s\ncommit p99", "longest took 2.1 s", "Commits are slow");
+    }
+
+    @Test
+    void oneWriterThatLosesAmongManyThatLandIsTroubleButAFewConflictsAreNot() {
+        browser.run("""
+                window.losing = {commits: 3, conflicts: 4, refusals: 0, replays: 0, 'longest-wait-ms': 1};
+                Object.assign(overview.tables[1], {tally: {...losing, commits: 3600, conflicts: 20}, writers: [{name: 'merge', tally: losing}]});
+                """).awaitText("3,600", "No trouble");
+
+        browser.run("losing.conflicts = 20").awaitText("Commits are losing races", "20 of 3,620 at depot.b");
+    }
+
+    @Test
+    void anOutageOfStorageShowsNoFigureFromBeforeIt() {
+        browser.run(
+                        "Object.assign(node, {state: 'no storage', 'storage-silence-seconds': 12}); overview.latency['p99-ms'] = 4800")
+                .awaitText("Storage does not answer", "silent for 12 s", "–\ncommit p99", "no commit can land");
+
+        assertThat(browser.text()).doesNotContain("30 ms", "Commits are slow", "100%");
+    }
+
+    @Test
+    void differentNamesLookDifferent() {
+        browser.run("""
+                Object.assign(overview.tables[0], {namespace: ['sales.eu'], name: 'orders'});
+                Object.assign(overview.tables[1], {namespace: ['sales'], name: 'eu.orders'});
+                Object.assign(overview.tables[2], {namespace: ['sales', 'eu'], name: 'orders\\u200b '});
+                """).awaitText("sales\\.eu.orders", "sales.eu\\.orders", "sales.eu.orders\\u{200b}\\u{20}");
+    }
+
+    @Test
+    void healthPagesPastItsFirstHundredTables() {
+        browser.run("""
+                const all = Array.from({length: 130}, (_, i) => ({namespace: ['depot'], name: 't' + i, score: 1, findings: []}));
+                window.fetch = async (path) => {
+                  const query = new URL(path, location).searchParams;
+                  return Response.json({tables: 500, findings: {}, ranking: all.slice(query.get('offset')).slice(0, query.get('limit') ?? 100)});
+                };
+                """);
+
+        browser.follow("Health").awaitText("the worst 100 of 500");
+        browser.follow("Next page").awaitText("the worst 101 to 130 of 500", "depot.t100", "Previous page");
+        assertThat(browser.text()).doesNotContain("Next page");
+    }
+
+    @Test
     void eachKindOfSlownessIsNamedAndTakesTheGreenFromTheCountOfNodes() {
         browser.awaitValue("document.querySelector('.tile b').className", "good");
 
         browser.run("""
                 node.vitals = {'storage-ms': 400, 'disk-ms': 80, 'core-wait-ms': 300, weight: 7};
                 node['archive-lag-seconds'] = 40;
-                Object.assign(second, {'p99-ms': 4800, 'answer-ms': 2000, stages: {commits: 1, micros: {upload: 1500000}}});
+                overview.latency['p99-ms'] = 4800;
+                Object.assign(second, {'answer-ms': 2000, stages: {commits: 1, micros: {upload: 1500000}}});
                 """)
                 .awaitText(
                         "Storage is slow. A request to it takes 400 ms on n1",
@@ -134,7 +184,7 @@ class ConsoleRedrawTest {
                         "Cores are short",
                         "The weight is 7 on n1",
                         "It trails the log by 40 s",
-                        "The 99th percentile is 4.8 s. Writing to storage takes 75% of their time");
+                        "the 99th percentile was 4.8 s. Writing to storage took 75% of their time");
         assertThat(browser.valueOf("document.querySelector('.tile b').className"))
                 .isEqualTo("");
     }

@@ -81,7 +81,7 @@ class ConsoleTest {
     void aStorageOutageShows() {
         cluster.blob().pause();
         try {
-            browser.awaitText("0 of 3", "cannot reach storage");
+            browser.awaitText("0 of 3", "cannot reach storage", "Storage does not answer", "silent for");
         } finally {
             cluster.blob().resume();
         }
@@ -94,6 +94,7 @@ class ConsoleTest {
         try {
             browser.awaitText("does not answer");
             assertThat(browser.text()).doesNotContain("nodes ready");
+            browser.follow("n2").awaitText("n1 did not report");
         } finally {
             cluster.node("n1").resume();
         }
@@ -117,6 +118,18 @@ class ConsoleTest {
     void anOddTokenCanBeReplaced() {
         browser.run("sessionStorage.setItem('token', '\\u20ac')").awaitText("This cluster needs a token");
         browser.submit("token", "plain").awaitText("3 of 3");
+    }
+
+    @Test
+    void signingOutLeavesTheTokenNowhereInTheTab() {
+        browser.run("sessionStorage.setItem('token', '\\u20ac')").awaitText("This cluster needs a token");
+        browser.submit("token", "plain").awaitText("3 of 3", "Sign out");
+
+        browser.press("sign-out").awaitValue("sessionStorage.getItem('token')", null);
+
+        assertThat(browser.valueOf("document.querySelector('[name=token]').value"))
+                .isEqualTo("");
+        assertThat(browser.text()).doesNotContain("Sign out");
     }
 
     @Test

@@ -87,19 +87,22 @@ class LeftGrantsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void aViewsOpenNoLaterView(boolean isSwappedIn) {
+    @ValueSource(strings = {"swap", "drop", "rename"})
+    void aViewsOpenNoLaterView(String departure) {
         free("drop");
         grantAgain();
         createView("t");
         assertThat(loads("views")).containsOnly(200);
 
-        if (isSwappedIn) {
+        if (departure.equals("swap")) {
             createView("rebuilt");
             admin.renameView(name("t"), name("old"));
             admin.renameView(name("rebuilt"), name("t"));
-        } else {
+        } else if (departure.equals("drop")) {
             admin.dropView(name("t"));
+            createView("t");
+        } else {
+            admin.renameView(name("t"), name("old"));
             createView("t");
         }
 

@@ -3,7 +3,9 @@ package io.waybill.server.metrics;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.EvictingQueue;
 import io.waybill.catalog.Caller;
+import io.waybill.catalog.Operation;
 import io.waybill.catalog.Request;
+import io.waybill.server.security.NamedScopes;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.catalog.TableIdentifier;
 
 /** The last minute of commits at this node's busiest tables, and the writers that starve at any, in bounded memory. */
 final class HotTables {
@@ -70,12 +73,33 @@ final class HotTables {
         }
     }
 
-    /** Returns how long the writer has waited, in nanoseconds. */
+    /** A failure says nothing of a table. Nor does a 401, 403 or 404, and anybody can earn those under any name. */
+    static boolean counts(Outcome outcome, int status) {
+        return switch (outcome) {
+            case OK, CONFLICT, REPLAYED, CANNOT_TELL -> true;
+            case REFUSED -> status != 401 && status != 403 && status != 404;
+            case SHED, UNKNOWN -> false;
+        };
+    }
+
+    /** Counts a commit at each of its tables. Returns how long the writer has waited, in nanoseconds. */
     long record(Request request, Outcome outcome, long startNanos, long endNanos) {
-        Pair pair = new Pair(request.namespace(), request.name(), nameOf(request.caller()));
+        String writer = nameOf(request.caller());
+        if (request.operation() == Operation.COMMIT_TABLE || request.operation() == Operation.APPEND) {
+            return record(new Pair(request.namespace(), request.name(), writer), outcome, startNanos, endNanos);
+        }
+        long waited = 0;
+        for (TableIdentifier table : NamedScopes.tablesChangedBy(request.body())) {
+            Pair pair = new Pair(table.namespace(), table.name(), writer);
+            waited = Math.max(waited, record(pair, outcome, startNanos, endNanos));
+        }
+        return waited;
+    }
+
+    private long record(Pair pair, Outcome outcome, long startNanos, long endNanos) {
         Streak streak = outcome == Outcome.CONFLICT
                 ? losing.merge(pair, new Streak(1, startNanos, startNanos, endNanos), Streak::then)
-                : losing.remove(pair);
+                : outcome.isRefusal() ? losing.get(pair) : losing.remove(pair);
         long waited = endNanos - (streak == null ? startNanos : streak.waitingSince(startNanos));
         Map<Pair, Tally> slice = current;
         if (slice.size() < MAX_PAIRS || slice.containsKey(pair)) {

@@ -138,14 +138,13 @@ public final class Metrics implements AutoCloseable {
         Function<Request, Reply> catalog =
                 request -> withStages(costs.charge(request.operation(), () -> untimed.apply(request)));
         return request -> {
-            if (request.relayed()
-                    || (request.operation() != Operation.COMMIT_TABLE && request.operation() != Operation.APPEND)) {
+            if (request.relayed() || !Outcome.COMMITS.contains(request.operation())) {
                 return catalog.apply(request);
             }
             long start = System.nanoTime();
             Reply reply = catalog.apply(request);
             Outcome outcome = Outcome.of(reply);
-            if (outcome == Outcome.OK || outcome == Outcome.CONFLICT || outcome == Outcome.REPLAYED) {
+            if (HotTables.counts(outcome, reply.status())) {
                 long waited = hotTables.record(request, outcome, start, System.nanoTime());
                 if (outcome == Outcome.OK) {
                     waits.record(waited, NANOSECONDS);
@@ -171,6 +170,10 @@ public final class Metrics implements AutoCloseable {
 
     List<Rates.Second> recentSeconds() {
         return rates.recent();
+    }
+
+    Latencies latencies() {
+        return rates.lastMinute();
     }
 
     List<TableActivity> busiestTables() {

@@ -27,6 +27,10 @@ enum Outcome {
     /** A message cannot hold this, since its quotes are escaped. */
     private static final String CANNOT_TELL_TYPE = "\"type\":\"" + Problem.CANNOT_TELL.type() + '"';
 
+    boolean isRefusal() {
+        return this == REFUSED || this == CANNOT_TELL;
+    }
+
     static Outcome of(Reply reply) {
         if ("true".equals(reply.headers().get(Headers.REPLAYED))) {
             return REPLAYED;

@@ -58,17 +58,30 @@ public final class Overview {
     private final Messenger messenger;
     private final PastRates past = new PastRates();
 
-    /** What one node says of itself. */
+    /**
+     * What one node says of itself.
+     *
+     * @param storageSilenceSeconds null while it reaches storage
+     * @param latencies of the last minute. A node of 0.5.0 sends none
+     */
     record Report(
             String state,
             long term,
             long committed,
             long applied,
             @Nullable Double archiveLagSeconds,
+            @Nullable Double storageSilenceSeconds,
             List<Second> seconds,
+            @Nullable Latencies latencies,
             List<TableActivity> tables,
             Vitals.Reading vitals,
-            List<StarvingWriter> starving) {}
+            List<StarvingWriter> starving) {
+        Latencies lastMinute() {
+            return latencies != null
+                    ? latencies
+                    : Latencies.estimate(seconds.subList(0, Math.min(Rates.MINUTE, seconds.size())));
+        }
+    }
 
     /** @param lag log positions behind the furthest node */
     record NodeView(
@@ -84,11 +97,19 @@ public final class Overview {
             @Nullable Long applied,
             @Nullable Long lag,
             @Nullable Double archiveLagSeconds,
+            @Nullable Double storageSilenceSeconds,
             Vitals.@Nullable Reading vitals) {}
 
-    /** @param seconds newest first */
+    /**
+     * @param seconds newest first
+     * @param latency of all commits that landed in the last minute
+     */
     record View(
-            List<NodeView> nodes, List<Second> seconds, List<TableActivity> tables, List<StarvingWriter> starving) {}
+            List<NodeView> nodes,
+            List<Second> seconds,
+            Latencies.@Nullable Summary latency,
+            List<TableActivity> tables,
+            List<StarvingWriter> starving) {}
 
     public Overview(
             String self,
@@ -130,14 +151,17 @@ public final class Overview {
     private Report report(boolean withTables) {
         RaftStatus status = raft.get();
         // When no node reaches storage, all stay in service, but none can commit.
-        boolean hasStorage = storageSilence.get().compareTo(STORAGE_DOUBTED) < 0;
+        Duration silence = storageSilence.get();
+        boolean hasStorage = silence.compareTo(STORAGE_DOUBTED) < 0;
         return new Report(
                 Objects.requireNonNullElse(status.problem(), hasStorage ? "ready" : "This node cannot reach storage"),
                 status.term(),
                 status.commitIndex(),
                 status.appliedIndex(),
                 archiveLag.get().map(lag -> lag.toMillis() / 1000.0).orElse(null),
+                hasStorage ? null : silence.toMillis() / 1000.0,
                 metrics.recentSeconds(),
+                metrics.latencies(),
                 withTables ? metrics.busiestTables() : List.of(),
                 vitals.recent(),
                 withTables ? starving() : List.of());
@@ -166,6 +190,7 @@ public final class Overview {
                 IntStream.range(0, Rates.SECONDS_KEPT)
                         .mapToObj(age -> sum(seconds, age))
                         .toList(),
+                Latencies.summarize(reports.values().stream().map(Report::lastMinute)),
                 TableActivity.busiest(reports.values().stream().flatMap(report -> report.tables().stream())),
                 StarvingWriter.worst(reports.values().stream().flatMap(report -> report.starving().stream())));
     }
@@ -192,7 +217,7 @@ public final class Overview {
         URI uri = uriOf.apply(member);
         String zone = topology.get().zones().get(member.id());
         if (report == null) {
-            return new NodeView(member.id(), uri, zone, role, "unreachable", null, null, null, null, null);
+            return new NodeView(member.id(), uri, zone, role, "unreachable", null, null, null, null, null, null);
         }
         long lag = Math.max(0, furthest - report.applied());
         return new NodeView(
@@ -205,6 +230,7 @@ public final class Overview {
                 report.applied(),
                 lag,
                 report.archiveLagSeconds(),
+                report.storageSilenceSeconds(),
                 report.vitals());
     }
 
@@ -215,7 +241,7 @@ public final class Overview {
                 .reduce(Second.IDLE, Second::plus);
     }
 
-    private static Report read(byte[] body) {
+    static Report read(byte[] body) {
         try {
             return JSON.readValue(body, Report.class);
         } catch (IOException e) {

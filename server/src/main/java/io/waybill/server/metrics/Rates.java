@@ -13,9 +13,11 @@ import org.HdrHistogram.Recorder;
 /** What this node was sent and how long its commits took, second by second. */
 final class Rates {
     static final int SECONDS_KEPT = 120;
+    static final int MINUTE = 60;
 
     private final Queue<Second> seconds = EvictingQueue.create(SECONDS_KEPT);
-    private final Recorder landedMicros = new Recorder(2);
+    private final Queue<Histogram> landedBySecond = EvictingQueue.create(MINUTE);
+    private final Recorder landedMicros = new Recorder(Latencies.DIGITS);
     private final LongAdder conflicts = new LongAdder();
     private final LongAdder answerMicros = new LongAdder();
     private final LongAdder requests = new LongAdder();
@@ -97,6 +99,7 @@ final class Rates {
     /** @param stages since the node started */
     synchronized void endSecond(StageTimes stages) {
         Histogram landed = landedMicros.getIntervalHistogram();
+        landedBySecond.add(landed);
         seconds.add(new Second(
                 landed.getTotalCount(),
                 conflicts.sumThenReset(),
@@ -108,6 +111,11 @@ final class Rates {
                 shed.sumThenReset(),
                 stages.minus(stagesSeen)));
         stagesSeen = stages;
+    }
+
+    /** Of the commits that landed. */
+    synchronized Latencies lastMinute() {
+        return Latencies.of(landedBySecond);
     }
 
     /** Newest first. */

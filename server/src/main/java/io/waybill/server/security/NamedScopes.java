@@ -11,9 +11,11 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.catalog.TableIdentifier;
 
 /** Reads the names in a request's body. Its sender may have no grant, so the rest is skipped and names are bounded. */
-final class NamedScopes {
+public final class NamedScopes {
     private static final int MAX_TABLES = 1000;
     private static final JsonFactory JSON = JsonFactory.builder()
             .recyclerPool(JsonRecyclerPools.sharedConcurrentDequePool())
@@ -65,6 +67,17 @@ final class NamedScopes {
                     fields(change, "identifier", Map.of("identifier", in -> scopes.add(identifier(in))));
                 }));
         return scopes;
+    }
+
+    /** The tables of a transaction, or none if its body is malformed. */
+    public static List<TableIdentifier> tablesChangedBy(byte[] body) {
+        try {
+            return tablesOfTransaction(body).stream()
+                    .map(it -> TableIdentifier.of(Namespace.of(it.namespace().toArray(String[]::new)), it.table()))
+                    .toList();
+        } catch (IOException | IllegalArgumentException _) {
+            return List.of();
+        }
     }
 
     private static Scope identifier(JsonParser object) throws IOException {

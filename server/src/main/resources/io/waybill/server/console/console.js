@@ -2,12 +2,15 @@
 import { health } from "./health.js";
 import { key } from "./key.js";
 import { overview } from "./overview.js";
-import { h, millis, Problem, time } from "./page.js";
+import { h, knownMembers, millis, nodeLink, Problem, time } from "./page.js";
 import { redraw } from "./redraw.js";
 import { table } from "./table.js";
 import { tables } from "./tables.js";
 
-/** A view takes the route and a list, to which it adds a sentence for each thing that it lacks. It returns elements. */
+/**
+ * A view takes the route, which it may make more exact, and a list, to which it adds a sentence for each thing that it
+ * lacks. It returns elements.
+ */
 const VIEWS = new Map(Object.entries({ overview, tables, table, health, key }));
 const REFRESH_MS = 2000;
 const [OVERVIEW_STALE_MS, OTHERS_STALE_MS] = [6000, 60_000];
@@ -23,7 +26,7 @@ const healthIn = (elements) =>
 /** The last view goes at once, or a slow answer would leave it under the new address. */
 function open() {
   const route = Object.fromEntries(new URLSearchParams(location.hash.slice(1)));
-  visit = { route, view: VIEWS.get(route.view) ?? overview, gaps: [] };
+  visit = { route, hash: location.hash, view: VIEWS.get(route.view) ?? overview, gaps: [] };
   for (const tab of document.querySelectorAll("nav a")) {
     tab.classList.toggle("current", tab.dataset.view.split(" ").includes(visit.view.name));
   }
@@ -38,6 +41,11 @@ async function load() {
   showStatus();
   const { content = [], error } = await visit.view(visit.route, gaps).then((content) => ({ content }), (error) => ({ error }));
   if (visit.request !== request) return;
+  // An address that has just changed belongs to the next visit.
+  if (visit.route.uuid && visit.hash === location.hash) {
+    history.replaceState(null, "", "#" + new URLSearchParams(visit.route));
+    visit.hash = location.hash;
+  }
   // Redrawing would change a selection that the user is about to copy, or the target of a click that has begun.
   const selection = getSelection();
   const inUse = (!selection.isCollapsed && selection.containsNode($("main"), true)) || $("main").matches(":active");
@@ -74,6 +82,10 @@ function showStatus() {
   say("#pause", paused ? "Resume" : "Pause");
   say("#problem", error instanceof Problem ? error.message : `The console cannot show this page: ${error?.message}`);
   redraw($("#gaps"), gaps.map((gap) => h("li", {}, gap)));
+  const members = error instanceof Problem && !(error.status < 500) ? knownMembers() : [];
+  redraw($("#elsewhere"), [new Text("Open this page at"), ...members.map((node) => h("span", {}, nodeLink(node, node.id)))]);
+  $("#elsewhere").hidden = members.length < 2;
+  $("#sign-out").hidden = !sessionStorage.getItem("token");
   $("#state").className = `pill ${tone}`;
   $("#gaps").hidden = gaps.length === 0;
   $("#problem").hidden = !error;
@@ -99,7 +111,14 @@ function onSubmit(form, action) {
 const goTo = (route) => history.pushState(null, "", "#" + new URLSearchParams(route));
 onSubmit("#search", (q) => goTo({ view: "tables", q }));
 onSubmit("#lookup", (key) => goTo({ view: "key", key }));
-onSubmit("#sign-in", (token) => sessionStorage.setItem("token", token));
+onSubmit("#sign-in", (token) => {
+  sessionStorage.setItem("token", token);
+  $("#sign-in").reset();
+});
+$("#sign-out").addEventListener("click", () => {
+  sessionStorage.clear();
+  open();
+});
 $("#pause").addEventListener("click", togglePause);
 $("#refresh").addEventListener("click", load);
 addEventListener("hashchange", open);

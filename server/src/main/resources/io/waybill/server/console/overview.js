@@ -1,29 +1,32 @@
 import { chart } from "./chart.js";
-import { card, code, count, get, grid, h, millis, pair, pill, rate, sum, tableLink, tile, tiles } from "./page.js";
+import { card, code, count, getOverview, grid, h, millis, nodeLink, pair, pill, rate, sum, tableLink, tile, tiles } from "./page.js";
 import { stageBars, stagesOf } from "./stages.js";
-import { LOW_WEIGHT, SLOW_COMMIT_MS, troubles, verdict, VITALS } from "./trouble.js";
+import { LOW_WEIGHT, silenceOf, SLOW_COMMIT_MS, troubles, verdict, VITALS } from "./trouble.js";
 
 const marked = (text, isTrouble) => h("span", { class: isTrouble ? "warn" : "" }, text);
 
 const TALLY = [
   ["Commits", ({ tally }) => count(tally.commits), true],
   ["Conflicts", ({ tally }) => marked(count(tally.conflicts), tally.conflicts), true],
+  ["Refusals", ({ tally }) => marked(count(tally.refusals), tally.refusals), true],
   ["Replays", ({ tally }) => count(tally.replays), true],
   ["Longest wait", ({ tally }) => millis(tally["longest-wait-ms"]), true],
 ];
 
 export async function overview(_, gaps) {
   // A node without a majority or storage takes up to eight seconds, and one that hangs must not stay green for much longer.
-  const cluster = await get("/v1/admin/overview", 10);
+  const cluster = await getOverview(10);
   const { nodes, seconds, tables, starving } = cluster;
   gaps.push(...unheard(nodes));
   const minute = seconds.slice(0, 60);
   // On a quiet cluster the last ten seconds may have no commit to judge by.
   const lately = minute.filter((second) =>
     [second.commits, second["answer-ms"], second.stages.commits, ...Object.values(second.stages.micros)].some(Boolean)).slice(0, 10);
-  const p99s = lately.filter((second) => second.commits).map((second) => second["p99-ms"]).sort((a, b) => a - b);
-  const [p99, stages] = [p99s[Math.floor(p99s.length / 2)], stagesOf(lately)];
-  const found = troubles(cluster, minute, p99, stages);
+  // A commit that hangs is in no figure yet, so those of the commits before it would describe a healthy cluster.
+  const stands = !nodes.some((node) => node.state === "ready");
+  const [landed, stages] = stands ? [null, []] : [cluster.latency, stagesOf(lately)];
+  const p99 = landed?.["p99-ms"];
+  const found = troubles(cluster, minute, p99, stagesOf(minute));
   const line = (name, tone, value) => ({ name, tone, values: seconds.map(value) });
   const latency = (field) => (second) => (second.commits ? second[field] : null);
   // A red line along zero would look like trouble.
@@ -37,16 +40,18 @@ export async function overview(_, gaps) {
     pair(
       card("Commit rate", "per second, all nodes",
         chart([line("Commits", "good", (s) => s.commits), line("Conflicts", "warn", (s) => s.conflicts)], count)),
-      card("Commit latency", "at the slowest node",
+      card("Commit latency", `at the slowest node${landed ? `; the minute's longest took ${millis(landed["max-ms"])}` : ""}`,
         chart([line("Median", "good", latency("p50-ms")), line("99th percentile", "cool", latency("p99-ms"))], millis))),
     pair(
       card("Failures", seconds.some((s) => s.failed || s.shed) ? "per second, of all clients' requests" : "none reported",
         chart([line("Failed (5xx)", "bad", spikes("failed")), line("Turned away (429)", "warn", spikes("shed"))], count)),
-      card("Where commits' time goes", stages.length ? `lately ${millis(sum(stages, (stage) => stage.ms))} on average` : "", stageBars(stages))),
+      card("Where commits' time goes", stages.length ? `lately ${millis(sum(stages, (stage) => stage.ms))} on average` : "",
+        stageBars(stages, stands ? "No node is ready, so no commit can land." : "No commit ended in the last minute."))),
     card("Members", "", members(nodes)),
     starvingWriters(starving),
     card("Busiest tables", "last minute",
-      grid(tables.slice(0, 10), [["Table", tableLink], ...TALLY], "No commits in the last minute.")),
+      grid(tables.slice(0, 10), [["Table", tableLink], ...TALLY],
+        minute.some((second) => second.commits) ? "Tables are counted every five seconds." : "No commits in the last minute.")),
     card("Longest waits", "last minute, from a writer's first attempt through any conflicts",
       writers(waits.slice(0, 5), [["Table", (writer) => tableLink(writer.table)]])),
   ];
@@ -75,7 +80,7 @@ function headline(nodes, recent, p99, isWell) {
     tile("nodes ready", `${ready} of ${nodes.length}`, ready < nodes.length ? "bad" : isWell ? "good" : ""),
     rateTile("commits", "commits"),
     rateTile("conflicts", "conflicts"),
-    tile("commit p99", millis(p99), p99 >= SLOW_COMMIT_MS ? "warn" : ""),
+    tile("commit p99 (1 min)", millis(p99), p99 >= SLOW_COMMIT_MS ? "warn" : ""),
     rateTile("5xx", "failed", "bad"),
     rateTile("429s", "shed", "warn"));
 }
@@ -84,10 +89,10 @@ function members(nodes) {
   const vital = (field) => ({ vitals }) => marked(millis(vitals?.[field]), vitals?.[field] >= VITALS[field][0]);
   return grid(nodes, [
     ["Node", (node) => [h("b", {}, node.id), node.zone ? h("span", { class: "faint" }, ` ${node.zone}`) : null]],
-    ["Address", (node) => code(node.uri)],
+    ["Address", (node) => nodeLink(node, code(node.uri))],
     ["Role", (node) => (node.role === "leader" ? pill("leader", "cool") : node.role)],
     ["State", (node) => pill(node.state, node.state === "ready" ? "good" : "bad")],
-    ["Storage", vital("storage-ms"), true],
+    ["Storage", (node) => (silenceOf(node) ? h("span", { class: "bad" }, `silent for ${millis(silenceOf(node))}`) : vital("storage-ms")(node)), true],
     ["Log sync", vital("disk-ms"), true],
     ["Core wait", vital("core-wait-ms"), true],
     ["Weight", ({ vitals }) => marked(count(vitals?.weight), vitals?.weight < LOW_WEIGHT), true],

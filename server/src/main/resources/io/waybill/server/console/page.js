@@ -44,7 +44,11 @@ export function bytes(n) {
   return `${+(n / 1000 ** power).toPrecision(3)} ${["B", "kB", "MB", "GB", "TB", "PB"][power]}`;
 }
 
-export const fullName = (table) => [...table.namespace, table.name].join(".");
+/** Spells out the characters that a browser would hide, or draw as a plain space. */
+export const visible = (name) => name.replace(/(?! )[\p{Cc}\p{Cf}\p{Z}]|^ | $|(?<= ) /gu, (it) => `\\u{${it.codePointAt(0).toString(16)}}`);
+
+/** As the command line spells it, with a backslash before each dot or backslash within a level. */
+export const fullName = (table) => [...table.namespace, table.name].map((level) => visible(level.replace(/[.\\]/g, "\\$&"))).join(".");
 export const tableLink = (table, more = {}) =>
   link({ view: "table", namespace: table.namespace.join("\x1f"), name: table.name, ...more }, fullName(table));
 
@@ -92,6 +96,20 @@ export async function get(path, seconds = 30) {
   if (!response.ok) throw new Problem(reasonIn(text) ?? `The answer has the status ${response.status}.`, response.status);
   // Snapshot ids have 63 bits, and a JavaScript number would round them.
   return JSON.parse(text, (_, value, context) => (Number.isInteger(value) && !Number.isSafeInteger(value) ? context.source : value));
+}
+
+/** The cluster at a glance. The tab remembers its members, to offer them if this node stops answering. */
+export async function getOverview(seconds) {
+  const cluster = await get("/v1/admin/overview", seconds);
+  sessionStorage.setItem("members", JSON.stringify(cluster.nodes.map(({ id, uri }) => ({ id, uri }))));
+  return cluster;
+}
+
+export const knownMembers = () => JSON.parse(sessionStorage.getItem("members") ?? "[]");
+
+/** A link to the present page at a node. Only a web address becomes one. */
+export function nodeLink({ uri }, text) {
+  return /^https?:\/\//.test(uri) ? h("a", { href: `${uri.replace(/\/$/, "")}/console/${location.hash}` }, text) : text;
 }
 
 /** A proxy's failures are not JSON. */

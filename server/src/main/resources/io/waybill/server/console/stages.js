@@ -6,7 +6,8 @@ const STAGES = [
   ["fetch", "Reading from storage", "sand"],
   ["decide", "Building the next version", "good"],
   ["upload", "Writing to storage", "sand"],
-  ["log", "Replicating the log", "cool"],
+  // An entry is committed only once its voters' marks are in storage.
+  ["log", "Waiting for the log and storage", "cool"],
   ["reply", "Replying", "good"],
 ];
 
@@ -21,9 +22,9 @@ export function stagesOf(seconds) {
   return all.map((stage) => ({ ...stage, percent: Math.round((100 * stage.ms) / sum(all, (it) => it.ms)) }));
 }
 
-export const stageBars = (stages) => h("div", { class: "stages" }, grid(stages, [
+export const stageBars = (stages, whenEmpty) => h("div", { class: "stages" }, grid(stages, [
   ["Stage", (stage) => stage.name],
   ["", (stage) => svg("svg", { class: `bar ${stage.tone}`, "aria-hidden": true }, svg("rect", { width: `${stage.percent}%`, height: "100%", rx: 2 }))],
   ["Time", (stage) => millis(stage.ms), true],
   ["Share", (stage) => `${stage.percent}%`, true],
-], "No commit ended in the last minute."));
+], whenEmpty));

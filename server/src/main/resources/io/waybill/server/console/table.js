@@ -1,18 +1,17 @@
 import { findingPill } from "./health.js";
 import { starvingWriters, unheard, writers } from "./overview.js";
-import { bytes, card, code, count, facts, get, grid, h, link, pager, pair, pill, Problem, segment, tile, tiles, time, withQuery } from "./page.js";
+import { bytes, card, code, count, facts, get, getOverview, grid, h, link, pager, pair, pill, Problem, segment, tile, tiles, time, visible, withQuery } from "./page.js";
 import { trail } from "./tables.js";
 
 const PAGE = 100;
 
 /** One table. Its history starts at the route's cursor or snapshot, or else at the newest snapshot. */
 export async function table(route, gaps) {
-  const { namespace, name } = route.uuid ? await presentName(route) : route;
-  if (!namespace || !name) throw new Problem("This address names no table. Search for one by its name.");
-  const path = `/v1/namespaces/${segment(namespace)}/tables/${segment(name)}`;
+  const { namespace, name, path, metadata, sizes, alterations = [] } = await find(route);
+  const here = { view: "table", namespace, name, uuid: metadata["table-uuid"] };
+  Object.assign(route, here);
   const pageOf = (start, limit) => get(withQuery(`${path}/history`, { ...start, limit, principals: true }));
   const lacking = (part) => (error) => void gaps.push(`${part} could not be read. ${error.message}`);
-  const { metadata, sizes, alterations = [] } = await get(`${path}/changes?newest=${PAGE}`);
   const currentId = metadata.refs.main?.["snapshot-id"];
   // Snapshots that have landed since would stand above main, as they do after a rollback.
   const start = route.cursor ? { cursor: route.cursor } : { snapshot: route.snapshot || metadata.snapshots.at(-1)?.["snapshot-id"] };
@@ -22,15 +21,14 @@ export async function table(route, gaps) {
     pageOf(start, PAGE).catch(lacking("The history")),
     get(withQuery("/v1/table-search", { namespace, name })).then(({ tables }) => tables[0], lacking("The table's health")),
     // Reading a table takes a smaller grant than reading everyone's activity.
-    get("/v1/admin/overview", 5).catch((error) => (error.status === 403 ? null : lacking("The writers")(error))),
+    getOverview(5).catch((error) => (error.status === 403 ? null : lacking("The writers")(error))),
   ]);
   gaps.push(...unheard(cluster?.nodes ?? []));
   const isThis = (other) => other.name === name && other.namespace.join("\x1f") === namespace;
   const activity = cluster?.tables.find(isThis);
-  const here = { view: "table", namespace, name };
   const total = (field) => (currentId == null ? 0 : current?.summary?.[`total-${field}`]);
   return [
-    trail(namespace, name),
+    trail(namespace, visible(name)),
     tiles(
       tile("rows in data files", count(total("records"))),
       tile("data files", count(total("data-files"))),
@@ -47,6 +45,8 @@ export async function table(route, gaps) {
         current && h("div", { class: "faint" }, `${current.summary?.operation ?? "made"} at ${time(current["timestamp-ms"])}`)]],
       ["Last change", time(metadata["last-updated-ms"])],
       ["Upkeep", upkeep && (upkeep.managed ? [pill("managed", "good"), "by the catalog"] : "Not managed")],
+      ["Partitioned by", terms(metadata, metadata["partition-specs"].find((it) => it["spec-id"] === metadata["default-spec-id"]))],
+      ["Sorted by", terms(metadata, metadata["sort-orders"].find((it) => it["order-id"] === metadata["default-sort-order-id"]))],
       ["Location", code(metadata.location)],
       ["UUID", code(metadata["table-uuid"])],
       ["Format version", metadata["format-version"]],
@@ -58,7 +58,19 @@ export async function table(route, gaps) {
   ];
 }
 
-/** A link from the past has the table's UUID, since its name may be another table's by now. */
+/** A link from the past has the table's UUID, since its name may be gone or another table's by now. */
+async function find(route) {
+  if (!route.uuid) return read(route);
+  const named = await read(route).catch(() => null);
+  return named?.metadata["table-uuid"] === route.uuid ? named : read(await presentName(route));
+}
+
+async function read({ namespace, name }) {
+  if (!namespace || !name) throw new Problem("This address names no table. Search for one by its name.");
+  const path = `/v1/namespaces/${segment(namespace)}/tables/${segment(name)}`;
+  return { ...(await get(`${path}/changes?newest=${PAGE}`)), namespace, name, path };
+}
+
 async function presentName({ uuid, namespace, name }) {
   const { tables } = await get(withQuery("/v1/table-search", { q: uuid }));
   const names = tables.map((table) => ({ namespace: table.namespace.join("\x1f"), name: table.name }));
@@ -66,9 +78,26 @@ async function presentName({ uuid, namespace, name }) {
   return names.find((it) => it.namespace === namespace && it.name === name) ?? names[0];
 }
 
+const currentSchema = (metadata) => metadata.schemas.find((candidate) => candidate["schema-id"] === metadata["current-schema-id"]);
+
+/** A partition spec or sort order, as SQL would spell it. */
+function terms(metadata, { fields }) {
+  const columns = new Map(pathsIn(currentSchema(metadata)));
+  const all = fields.filter(({ transform }) => transform !== "void").map((field) => {
+    const column = columns.get(field["source-id"]) ?? `field ${field["source-id"]}`;
+    const [name, width] = field.transform.split(/[[\]]/);
+    const term = name === "identity" ? column : `${name}(${width ? `${width}, ` : ""}${column})`;
+    return field.direction === "desc" ? `${term} desc` : term;
+  });
+  return all.length ? code(all.join(", ")) : "Nothing";
+}
+
+/** Each field's id and path, through nested structs. */
+const pathsIn = (struct, prefix = "") =>
+  (struct.fields ?? []).flatMap(({ id, name, type }) => [[id, prefix + name], ...pathsIn(type, `${prefix}${name}.`)]);
+
 function schema(metadata) {
-  const current = metadata.schemas.find((candidate) => candidate["schema-id"] === metadata["current-schema-id"]);
-  return grid(current.fields, [
+  return grid(currentSchema(metadata).fields, [
     ["Column", (field) => field.name],
     ["Type", (field) => code(typeName(field.type))],
     ["Required", (field) => (field.required ? "yes" : "no")],

@@ -1,8 +1,8 @@
 import { findingPill } from "./health.js";
-import { bytes, card, count, get, grid, h, link, pager, pill, tableLink, withQuery } from "./page.js";
+import { bytes, card, count, get, grid, h, link, pager, pill, tableLink, visible, withQuery } from "./page.js";
 
 const PAGE = 100;
-const namespaceLink = (levels) => link({ view: "tables", namespace: levels.join("\x1f") }, levels.at(-1));
+const namespaceLink = (levels) => link({ view: "tables", namespace: levels.join("\x1f") }, visible(levels.at(-1)));
 
 export function trail(namespace, ...last) {
   const levels = namespace ? namespace.split("\x1f") : [];
@@ -25,7 +25,9 @@ async function namespaces(route) {
 
 async function matches(route) {
   const offset = Number(route.offset ?? 0);
-  const { matches, tables } = await get(withQuery("/v1/table-search", { namespace: route.namespace, q: route.q, offset: route.offset, limit: PAGE }));
+  // A name that was copied from a page has its dots escaped.
+  const q = route.q?.replace(/\\([.\\])/g, "$1");
+  const { matches, tables } = await get(withQuery("/v1/table-search", { namespace: route.namespace, q, offset: route.offset, limit: PAGE }));
   const end = offset + tables.length;
   return card("Tables", tables.length ? `${count(offset + 1)} to ${count(end)} of ${count(matches)}` : "", grid(tables, [
     ["Name", tableLink],

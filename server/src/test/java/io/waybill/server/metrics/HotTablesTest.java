@@ -1,5 +1,6 @@
 package io.waybill.server.metrics;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -27,10 +28,10 @@ class HotTablesTest {
         tables.endSlice();
 
         TableActivity table = tables.lastMinute().getFirst();
-        assertThat(table.tally()).isEqualTo(new Tally(3, 2, 0, 320));
+        assertThat(table.tally()).isEqualTo(new Tally(3, 2, 0, 0, 320));
         assertThat(table.writers())
                 .containsExactly(
-                        new Writer("slow", new Tally(2, 2, 0, 320)), new Writer("quick", new Tally(1, 0, 0, 5)));
+                        new Writer("slow", new Tally(2, 2, 0, 0, 320)), new Writer("quick", new Tally(1, 0, 0, 0, 5)));
     }
 
     @Test
@@ -63,7 +64,7 @@ class HotTablesTest {
         record("t", "merge", Outcome.OK, 40_000, 40_010);
         tables.endSlice();
         assertThat(tables.starving(MILLISECONDS.toNanos(41_000))).isEmpty();
-        assertThat(tables.lastMinute().getFirst().tally()).isEqualTo(new Tally(1, 3, 0, 10));
+        assertThat(tables.lastMinute().getFirst().tally()).isEqualTo(new Tally(1, 3, 0, 0, 10));
     }
 
     @Test
@@ -76,6 +77,32 @@ class HotTablesTest {
 
         assertThat(tables.lastMinute()).hasSize(21);
         assertThat(tables.lastMinute().getLast().name()).isEqualTo("quiet");
+    }
+
+    @Test
+    void aRefusalIsCountedAndEndsNoStarvation() {
+        for (int i = 0; i < 3; i++) {
+            record("t", "merge", Outcome.CONFLICT, i, i + 1);
+        }
+        record("t", "merge", Outcome.REFUSED, 3, 4);
+        tables.endSlice();
+
+        assertThat(tables.lastMinute().getFirst().tally()).isEqualTo(new Tally(0, 3, 0, 1, 4));
+        assertThat(tables.starving(MILLISECONDS.toNanos(6000))).hasSize(1);
+    }
+
+    @Test
+    void aMalformedTransactionCountsAtNoTable() {
+        Caller caller = new Caller("", "w", null, new UUID(0, 0), null);
+        String part = "{\"table-changes\": [{\"identifier\": {\"namespace\": [\"%s\"], \"name\": \"%s\"}}]}";
+        for (String body : List.of("", "{", "[]", part.formatted("a", ""), part.formatted("\\u0000", "t"))) {
+            Request request = new Request(
+                    Operation.COMMIT_TRANSACTION, Namespace.empty(), "", Map.of(), body.getBytes(UTF_8), caller);
+            tables.record(request, Outcome.REFUSED, 0, 1);
+        }
+        tables.endSlice();
+
+        assertThat(tables.lastMinute()).isEmpty();
     }
 
     private void record(String table, String writer, Outcome outcome, long startMillis, long endMillis) {
