@@ -74,6 +74,48 @@ class OneWriterTest {
         }
     }
 
+    /** A suspended machine keeps what it had yet to send, so its marks land after the successor's last. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norDoesAnyOfThreeNodesWhoseRequestsToStorageArriveAsTheyWake(boolean noticeIsDeleted) {
+        TestCluster three = new TestCluster(root.resolve("three"), 3, time).startAll();
+        TestCluster next = new TestCluster(root.resolve("next"), 1, time, three.marks.stored);
+        clusters.addAll(List.of(three, next));
+        three.write("n1", "row");
+        three.node("n1").sign().join();
+        three.node("n1").backup(root.resolve("of three"));
+        CompletableFuture<Void> woken = new CompletableFuture<>();
+        three.marks.beforeWrite = _ -> woken.join();
+        three.marks.beforeRead = _ -> woken.join();
+        three.marks.beforeList = _ -> woken.join();
+        List<CompletableFuture<Verdict>> resends;
+        Command key;
+        try {
+            three.proposeInVain(three.leader(), "under way");
+            RaftLedger.restore(root.resolve("of three"), Fencing.EVEN_IF_RUNNING, next.config("n1"));
+            RaftLedger successor = next.startAll().node("n1");
+            key = TestCluster.claim(1, time.instant());
+            assertThat(successor.propose(key).join()).isEqualTo(new Verdict.Applied());
+            next.crash("n1");
+            three.marks.stored.keySet().removeIf(name -> noticeIsDeleted && name.startsWith("replaced/"));
+            resends =
+                    three.ids().stream().map(id -> three.node(id).propose(key)).toList();
+        } finally {
+            woken.complete(null);
+        }
+
+        assertThat(resends.stream().map(it -> it.exceptionally(_ -> null).join()))
+                .isSubsetOf(null, new Verdict.Expired());
+        if (noticeIsDeleted) {
+            three.awaitReady();
+            assertThat(three.ids())
+                    .allMatch(id -> three.node(id).propose(key).join().equals(new Verdict.Expired()));
+        } else {
+            await().until(() -> three.halts.size() == 3);
+            assertThat(three.halts.values()).allMatch(reason -> reason.contains("replaced"));
+        }
+    }
+
     @Test
     void goingBackNeedsNoListingToBeSafeAndANewEpochToWrite() {
         old.crash("n1");
