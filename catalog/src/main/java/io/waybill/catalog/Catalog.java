@@ -1,4 +1,5 @@
 package io.waybill.catalog;
+import io.waybill.ledger.RememberingLedger;
 
 import static java.util.Objects.requireNonNull;
 
@@ -114,7 +115,8 @@ public final class Catalog {
     private final WorkingMemory memory;
 
     /** @param toOwner serves a request at the owner of its {@linkplain #routeOf route} */
-    public Catalog(Ledger ledger, FileIO io, Settings settings, Platform platform, Function<Request, Reply> toOwner) {
+    public Catalog(Ledger replica, FileIO io, Settings settings, Platform platform, Function<Request, Reply> toOwner) {
+ this.ledger = new RememberingLedger(replica, settings.cacheBytes() / 8);
         this.warehouse = new Warehouse(
                 io,
                 settings.warehouses(),
@@ -123,7 +125,7 @@ public final class Catalog {
                 new Parallel(platform),
                 ledger::mayDeleteFiles);
         Manifests manifests = new Manifests(warehouse, platform.random(), settings.cacheBytes() / 3);
-        this.ledger = ledger;
+        
         this.memory = new WorkingMemory(settings.workingBytes());
         this.decider = new Decider(ledger, settings.maxInFlight(), new Waits(platform));
         this.lender = new Lender(platform, toOwner);

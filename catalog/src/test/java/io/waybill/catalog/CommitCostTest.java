@@ -64,22 +64,22 @@ class CommitCostTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             # Table | Request      | Ledger reads | Edits | Storage reads | Storage writes | At most, KB
-            PLAIN   | OUR_APPEND   |           46 |     8 |             1 |              2 |         260
-            PLAIN   | OUR_LOAD     |           12 |     0 |             0 |              0 |          40
-            PLAIN   | STOCK_APPEND |           76 |     9 |             3 |              1 |         440
-            PLAIN   | STOCK_LOAD   |           12 |     0 |             0 |              0 |          25
-            PLAIN   | ROW_DELTA    |           75 |    10 |             5 |              1 |         555
-            PLAIN   | OVERWRITE    |           74 |    11 |             4 |              1 |         545
-            PLAIN   | EXPIRY       |           46 |    13 |             0 |              1 |         250
-            WIDE    | OUR_APPEND   |           46 |     8 |             1 |              2 |         385
-            WIDE    | STOCK_APPEND |           76 |     9 |             3 |              1 |         515
-            WIDE    | STOCK_LOAD   |           12 |     0 |             0 |              0 |          25
-            MANAGED | OUR_APPEND   |           48 |     8 |             1 |              2 |         265
-            MANAGED | STOCK_APPEND |          102 |     9 |             3 |              1 |         460
-            MANAGED | STOCK_LOAD   |           16 |     0 |             0 |              0 |          35
-            COLD    | OUR_APPEND   |           63 |     8 |             2 |              2 |         385
-            COLD    | STOCK_APPEND |           97 |     9 |             4 |              1 |         580
-            COLD    | STOCK_LOAD   |           23 |     0 |             0 |              0 |         115
+            PLAIN   | OUR_APPEND   |           15 |     8 |             1 |              2 |         255
+            PLAIN   | OUR_LOAD     |            2 |     0 |             0 |              0 |          35
+            PLAIN   | STOCK_APPEND |           18 |     9 |             3 |              1 |         395
+            PLAIN   | STOCK_LOAD   |            2 |     0 |             0 |              0 |          20
+            PLAIN   | ROW_DELTA    |           23 |    10 |             5 |              1 |         505
+            PLAIN   | OVERWRITE    |           22 |    11 |             4 |              1 |         500
+            PLAIN   | EXPIRY       |           17 |    13 |             0 |              1 |         220
+            WIDE    | OUR_APPEND   |           15 |     8 |             1 |              2 |         370
+            WIDE    | STOCK_APPEND |           18 |     9 |             3 |              1 |         470
+            WIDE    | STOCK_LOAD   |            2 |     0 |             0 |              0 |          20
+            MANAGED | OUR_APPEND   |           15 |     8 |             1 |              2 |         250
+            MANAGED | STOCK_APPEND |           18 |     9 |             3 |              1 |         395
+            MANAGED | STOCK_LOAD   |            2 |     0 |             0 |              0 |          20
+            COLD    | OUR_APPEND   |           55 |     8 |             2 |              2 |         380
+            COLD    | STOCK_APPEND |           71 |     9 |             4 |              1 |         565
+            COLD    | STOCK_LOAD   |           19 |     0 |             0 |              0 |         115
             """)
     void aRequestCostsWhatIsStated(
             Shape shape, Kind kind, int reads, int edits, int storageReads, int storageWrites, long kilobytes) {

@@ -1,4 +1,7 @@
 package io.waybill.catalog;
+import io.waybill.ledger.WatchedLedger;
+import io.waybill.ledger.Derivation;
+import io.waybill.ledger.ForwardingRows;
 
 import com.google.common.collect.Multiset;
 import com.google.common.collect.TreeMultiset;
@@ -52,10 +55,10 @@ final class MeteredNode {
      */
     record Cost(Reply reply, Multiset<String> reads, int edits, int storageReads, int storageWrites, long bytes) {}
 
-    private record Read(String verb, byte[] key, String callers) {
+    private record Read(byte[] key, String callers) {
         @Override
         public String toString() {
-            return verb + (key.length == 0 ? "" : " " + kind()) + callers;
+            return (key.length == 0 ? "key's record" : kind()) + callers;
         }
 
         private String kind() {
@@ -81,7 +84,7 @@ final class MeteredNode {
     MeteredNode(TestCatalog catalog) {
         Settings settings = new Settings(List.of(catalog.warehouse), true, 64 << 20, 1000);
         node = new Catalog(
-                new Counted(catalog.ledger), counted(catalog.io), settings, platform, _ -> Reply.noContent());
+                new WatchedLedger(catalog.ledger, new Counter()), counted(catalog.io), settings, platform, _ -> Reply.noContent());
     }
 
     /** Serves it on a new thread, as a node does, and waits for all the work that it started. */
@@ -104,14 +107,11 @@ final class MeteredNode {
                 allocated.getAndSet(0));
     }
 
-    private void count(String verb, byte[] key) {
-        reads.add(new Read(verb, key, NAMES_CALLERS ? callers() : ""));
-    }
 
     private static String callers() {
         return StackWalker.getInstance()
                 .walk(frames -> frames.filter(it -> it.getClassName().startsWith("io.waybill")
-                                && !it.getClassName().contains("MeteredNode")
+                                && !it.getClassName().matches(".*(MeteredNode|WatchedLedger|Rows).*")
                                 && !it.getMethodName().startsWith("lambda"))
                         .limit(6)
                         .map(it -> " < " + it.getClassName().replaceAll(".*\\.", "") + "." + it.getMethodName())
@@ -140,53 +140,15 @@ final class MeteredNode {
         };
     }
 
-    private Rows counted(Rows rows) {
-        return new Rows() {
-            @Override
-            public byte[] get(byte[] key) {
-                count("get", key);
-                return rows.get(key);
-            }
-
-            @Override
-            public void scan(byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor) {
-                count("scan", from);
-                rows.scan(from, to, visitor);
-            }
-
-            @Override
-            public byte[] note(byte[] key) {
-                count("note", key);
-                return rows.note(key);
-            }
-        };
-    }
-
-    private final class Counted extends ForwardingLedger {
-        Counted(Ledger real) {
-            super(real);
+    private final class Counter implements WatchedLedger.Watcher {
+        @Override
+        public void read(byte[] key) {
+            reads.add(new Read(key, NAMES_CALLERS ? callers() : ""));
         }
 
         @Override
-        public CompletableFuture<Verdict> propose(Command command) {
+        public void proposed(Command command) {
             edits.addAndGet(command.edits().size());
-            return super.propose(command);
-        }
-
-        @Override
-        public Rows rows() {
-            return counted(super.rows());
-        }
-
-        @Override
-        public <T> T read(Function<Rows, T> reader) {
-            return super.read(rows -> reader.apply(counted(rows)));
-        }
-
-        @Override
-        public KeyRecord record(UUID key) {
-            count("record", new byte[0]);
-            return super.record(key);
         }
     }
 

@@ -15,7 +15,13 @@ public record Gap(long endMillis, long filesMillis, long keysMillis) {
     private static final Gap NONE = new Gap(0, 0, 0);
     private static final byte[] KEY = prefix().pack();
 
+    private static final Derivation<String, Gap> STORED = new Derivation<>("gap", (rows, _) -> read(rows));
+
     public static Gap in(Rows rows) {
+        return rows.derive(STORED, "");
+    }
+
+    private static Gap read(Rows rows) {
         byte[] row = rows.get(KEY);
         if (row == null) {
             return NONE;

@@ -48,6 +48,10 @@ public final class WatchedLedger extends ForwardingLedger {
 
     private record WatchedRows(Rows rows, Watcher watcher) implements Rows {
         @Override
+        public long stamp(int family) {
+            return rows.stamp(family);
+        }
+        @Override
         public byte @Nullable [] get(byte[] key) {
             watcher.read(key);
             return rows.get(key);

@@ -1,4 +1,5 @@
 package io.waybill.catalog.keys;
+import io.waybill.ledger.Derivation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -57,6 +58,8 @@ public final class Decider {
 
     private static final int MAX_TRIES = 100;
     private static final Condition NEVER_SECURED = new Condition.Absent(CheckedProperties.securedKey());
+
+    private static final Derivation<String, Boolean> IS_OPEN = new Derivation<>("open", (rows, _) -> NEVER_SECURED.holds(rows));
 
     private final Ledger ledger;
     private final Waits waits;
@@ -296,7 +299,7 @@ public final class Decider {
     }
 
     private boolean isOnOpenCluster(Caller caller) {
-        return caller.principal().isAnonymous() && NEVER_SECURED.holds(ledger.rows());
+        return caller.principal().isAnonymous() && ledger.rows().derive(IS_OPEN, "");
     }
 
     /** A node that lags has an old time, so it asks before it takes a record to be one that still answers. */

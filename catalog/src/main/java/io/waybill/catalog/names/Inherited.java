@@ -1,4 +1,5 @@
 package io.waybill.catalog.names;
+import io.waybill.ledger.Derivation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -27,53 +28,71 @@ import org.jspecify.annotations.Nullable;
 public final class Inherited {
     private static final CompletableFuture<Void> READY = CompletableFuture.completedFuture(null);
 
-    /** The rows of the namespaces that have any, the nearest first. */
-    private final Supplier<List<byte[]>> rows;
+    private static final Derivation<Namespace, List<Level>> LEVELS = new Derivation<>("inherited", (rows, namespace) -> read(rows::get, namespace));
+
+    /** The namespaces that have a row, the nearest first. */
+    private final Supplier<List<Level>> levels;
 
     private final CompletableFuture<Void> current;
 
-    private Inherited(Supplier<List<byte[]>> rows, CompletableFuture<Void> current) {
-        this.rows = rows;
+    /** One namespace's properties. */
+    private static final class Level {
+        /** A node does not remember a longer row, so that is parsed only if it may hold the property. */
+        private static final int SHORT_BYTES = 2048;
+
+        private final byte[] row;
+        private final Supplier<Map<String, String>> properties;
+
+        Level(byte[] row) {
+            this.row = row;
+            this.properties = Suppliers.memoize(() -> Namespaces.properties(row));
+        }
+
+        @Nullable
+        String get(String property) {
+            return row.length > SHORT_BYTES && Bytes.indexOf(row, property.getBytes(UTF_8)) < 0
+                    ? null
+                    : properties.get().get(property);
+        }
+    }
+
+    private Inherited(Supplier<List<Level>> levels, CompletableFuture<Void> current) { this.levels = levels;
         this.current = current;
     }
 
     /** As of this call or later. No condition covers these rows, so the first read waits until this node has them. */
     public static Inherited current(Ledger ledger, Namespace namespace) {
-        return new Inherited(() -> read(ledger.rows()::get, namespace), ledger.sync());
+        return new Inherited(() -> ledger.rows().derive(LEVELS, namespace), ledger.sync());
     }
 
     /** From rows that the caller knows to be recent enough. */
     public static Inherited from(Rows rows, Namespace namespace) {
-        return new Inherited(() -> read(rows::get, namespace), READY);
+        return new Inherited(() -> rows.derive(LEVELS, namespace), READY);
     }
 
     /** For one reply, which may ask for many properties. It reads the rows when it first needs them, and never again. */
     public static Inherited once(Rows rows, Namespace namespace) {
-        return new Inherited(Suppliers.memoize(() -> read(rows::get, namespace)), READY);
+        return new Inherited(Suppliers.memoize(() -> rows.derive(LEVELS, namespace)), READY);
     }
 
     /** As they are now, which becomes a condition of the transaction. */
     public static Inherited fixed(Transaction transaction, Namespace namespace) {
-        List<byte[]> rows = read(transaction::get, namespace);
-        return new Inherited(() -> rows, READY);
+        List<Level> levels = read(transaction::get, namespace);
+ return new Inherited(() -> levels, READY);
     }
 
     /** The windows of a namespace's tables. */
     public static WindowRule.Finder windows(Rows rows, Namespace namespace) {
-        Inherited inherited = from(rows, namespace);
-        Map<String, Optional<String>> read = new ConcurrentHashMap<>();
-        return table -> WindowRule.of(property -> Optional.ofNullable(
-                        table.metadata().properties().get(property))
-                .or(() -> read.computeIfAbsent(property, _ -> Optional.ofNullable(inherited.get(property))))
-                .orElse(null));
+        Inherited inherited = once(rows, namespace);
+return table -> WindowRule.of(property -> inherited.get(table, property));
     }
 
-    private static List<byte[]> read(Function<byte[], byte @Nullable []> rows, Namespace namespace) {
-        List<byte[]> found = new ArrayList<>();
+    private static List<Level> read(Function<byte[], byte @Nullable []> rows, Namespace namespace) {
+        List<Level> found = new ArrayList<>();
         for (int levels = Math.min(namespace.length(), Names.MAX_LEVELS); levels >= 0; levels--) {
             byte[] row = rows.apply(Namespaces.key(Names.first(levels, namespace)));
             if (row != null) {
-                found.add(row);
+                found.add(new Level(row));
             }
         }
         return found;
@@ -89,14 +108,9 @@ public final class Inherited {
 
     public @Nullable String get(String property) {
         Parallel.await(current);
-        byte[] name = property.getBytes(UTF_8);
-        for (byte[] row : rows.get()) {
-            // Every load asks, so a row that cannot hold the property is not parsed.
-            Map<String, String> properties = Bytes.indexOf(row, name) < 0 ? Map.of() : Namespaces.properties(row);
-            if (properties.containsKey(property)) {
-                return properties.get(property);
-            }
-        }
+        for (Level level : levels.get()) {
+ String value = level.get(property);
+ if (value != null) { return value; } }
         return null;
     }
 

@@ -1,4 +1,8 @@
 package io.waybill.catalog.owner;
+import io.waybill.tables.state.RowKind;
+import io.waybill.tables.state.QuietRows;
+import io.waybill.ledger.Rows;
+import io.waybill.ledger.Family;
 
 import static java.util.Objects.requireNonNull;
 
@@ -34,7 +38,12 @@ final class Lane {
     private final Ledger ledger;
     private final Consumer<Lane> onResize;
     private final List<Link> undecided = new ArrayList<>();
+    private final QuietRows quiet = new QuietRows();
+    private final int familyOfHead;
     private @Nullable TableState committed;
+
+    /** The stamp of the head's family before the head was last read. */
+    private long stampOfHead = Rows.NO_STAMP;
     /**
      * Rises whenever queued versions are abandoned, which shows that a tip from before may no longer be in the chain.
      */
@@ -60,6 +69,7 @@ final class Lane {
         this.slots = new QueueSlots(MAX_UNDECIDED, waits);
         this.metronome = new Metronome(waits);
         this.tableId = tableId;
+this.familyOfHead = Family.of(RowKind.HEAD.of(tableId).pack());
         this.ledger = ledger;
         this.onResize = onResize;
     }
@@ -74,7 +84,12 @@ final class Lane {
 
     /** A committed version that is at least as new as this node's rows, or null if there is no such table. */
     synchronized @Nullable TableState committed() {
-        Head head = Head.read(ledger.rows(), tableId);
+        Rows rows = ledger.rows();
+        long stamp = rows.stamp(familyOfHead);
+        if (stamp == stampOfHead && stamp != Rows.NO_STAMP) {
+            return committed;
+        }
+        Head head = Head.read(rows, tableId);
         if (head == null) {
             committed = null;
         } else if (committed == null || committed.head().version() < head.version()) {
@@ -83,9 +98,9 @@ final class Lane {
                     .map(Link::table)
                     .filter(table -> table != null && table.head().isSameVersion(head))
                     .findFirst()
-                    .orElseGet(() -> TableState.read(ledger, tableId, known, this::reweigh)));
-        }
-        return committed;
+                    .orElseGet(() -> TableState.read(ledger, tableId, known, this::reweigh))); }
+ stampOfHead = stamp;
+ return committed;
     }
 
     /** The committed version in memory, or 0. */
@@ -106,7 +121,7 @@ final class Lane {
         }
         return new Tip(
                 edits.isEmpty() ? committed() : newest,
-                new Overlay(ledger.rows(), edits),
+                new Overlay(quiet.over(ledger.rows()), edits),
                 undecided.isEmpty() ? null : undecided.getLast().step,
                 generation,
                 joined);
@@ -128,7 +143,7 @@ final class Lane {
 
     /** A draft to look at, on a committed version. */
     Draft draftOn(TableState table) {
-        return new Draft(tableId, table, new Overlay(ledger.rows(), List.of()), 0, ledger.now());
+        return new Draft(tableId, table, new Overlay(quiet.over(ledger.rows()), List.of()), 0, ledger.now());
     }
 
     /**
@@ -216,11 +231,13 @@ final class Lane {
             return;
         }
         committed = table;
-        reweigh();
+// The table may have been erased since this version landed.
+stampOfHead = Rows.NO_STAMP;
+reweigh();
     }
 
     private synchronized void reweigh() {
-        long now = committed == null ? weight : committed.weight();
+        long now = committed == null ? weight : committed.weight() + QuietRows.WEIGHT;
         if (Math.abs(now - weight) > weight / 4) {
             weight = now;
             onResize.accept(this);

@@ -1,4 +1,5 @@
 package io.waybill.catalog.tables;
+import io.waybill.catalog.names.Naming;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -99,7 +100,7 @@ public final class TableReads {
 
     public Reply exists(Request request) {
         Parallel.await(ledger.sync());
-        resolve(request.table());
+        resolve(request.table(), Naming.of(ledger.rows(), request.table()));
         return Reply.noContent();
     }
 
@@ -367,20 +368,18 @@ public final class TableReads {
 
     /** Null if the table lost the name meanwhile, since the version may have been made under another. */
     private @Nullable TableState newest(TableIdentifier name, boolean withFile) {
-        List<FormerName> losses = FormerName.of(ledger.rows(), name);
-        long tableId = resolve(name);
+        Naming naming = Naming.of(ledger.rows(), name);
+ long tableId = resolve(name, naming);
         checks.beforeLoad(name, tableId);
         TableState table = withFile ? pipeline.loaded(tableId, windows(name)) : pipeline.committed(tableId);
         if (table == null) {
             throw Names.noSuchTable(name);
         }
-        boolean keptName = Objects.equals(Names.tableId(ledger.rows().get(Names.key(name))), tableId)
-                && FormerName.of(ledger.rows(), name).equals(losses);
-        return keptName ? table : null;
+        return Naming.of(ledger.rows(), name).continues(naming) ? table : null;
     }
 
-    private long resolve(TableIdentifier name) {
-        Long tableId = Names.tableId(ledger.rows().get(Names.key(name)));
+    private static long resolve(TableIdentifier name, Naming naming) {
+ Long tableId = naming.tableId();
         if (tableId == null) {
             throw Names.noSuchTable(name);
         }

@@ -1,4 +1,5 @@
 package io.waybill.catalog.upkeep;
+import io.waybill.catalog.names.Naming;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
@@ -139,7 +140,8 @@ public final class TableChecks {
 
     /** Returns once the table is checked. If it lacks a file the load gets 422, since trying again will not help. */
     public void beforeLoad(TableIdentifier name, long tableId) {
-        if (!CheckRow.isChecked(ledger, tableId)) {
+        Naming naming = Naming.of(ledger.rows(), name);
+        if (!(Objects.equals(naming.tableId(), tableId) ? naming.isOfCheckedTable(ledger) : CheckRow.isChecked(ledger, tableId))) {
             awaitChecks(List.of(new Changed(tableId, name)), reason -> new Refusal(Problem.UNPROCESSABLE, reason));
         }
     }
@@ -151,14 +153,14 @@ public final class TableChecks {
      */
     public void beforeCommit(List<TableIdentifier> names) {
         // The pipeline catches up before it takes a name to be free, and would then find a table that is just back.
-        if (names.stream().anyMatch(name -> ledger.rows().get(Names.key(name)) == null)) {
+        if (names.stream().anyMatch(name -> Naming.of(ledger.rows(), name).isFree())) {
             Parallel.await(ledger.sync());
         }
         List<Changed> tables = new ArrayList<>();
         for (TableIdentifier name : names) {
-            Long tableId = Names.tableId(ledger.rows().get(Names.key(name)));
-            if (tableId != null && !CheckRow.isChecked(ledger, tableId)) {
-                tables.add(new Changed(tableId, name));
+            Naming naming = Naming.of(ledger.rows(), name);
+ Long tableId = naming.tableId();
+ if (tableId != null && !naming.isOfCheckedTable(ledger)) { tables.add(new Changed(tableId, name));
             }
         }
         if (!tables.isEmpty()) {

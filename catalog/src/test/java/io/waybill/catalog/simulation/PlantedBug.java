@@ -1,4 +1,6 @@
 package io.waybill.catalog.simulation;
+import io.waybill.ledger.Rows;
+import io.waybill.ledger.ForwardingRows;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -21,7 +23,8 @@ enum PlantedBug {
     UNRECORDED_REFUSAL(Promise.REFUSAL_IS_FINAL),
     EARLY_EXPIRY(Promise.SAME_OUTCOME),
     UNCHECKED_CONDITIONS(Promise.LINEAR_HISTORY),
-    FORGOTTEN_NOTES(Promise.AT_MOST_ONCE);
+    FORGOTTEN_NOTES(Promise.AT_MOST_ONCE),
+ RECORD_THAT_MISSES_A_CHANGE(Promise.FRESH_READS);
 
     final Promise breaks;
 
@@ -75,7 +78,7 @@ enum PlantedBug {
                                     .filter(edit -> !(edit instanceof Edit.Note)
                                             || command.conditions().isEmpty())
                                     .toList()));
-                case READ_WITHOUT_ITS_INDEX -> ledger.propose(command);
+                case READ_WITHOUT_ITS_INDEX, RECORD_THAT_MISSES_A_CHANGE -> ledger.propose(command);
             };
         }
 
@@ -85,7 +88,18 @@ enum PlantedBug {
         }
 
         @Override
-        public KeyRecord record(UUID key) {
+        public Rows rows() {
+            return bug != RECORD_THAT_MISSES_A_CHANGE ? ledger.rows() : new ForwardingRows(ledger.rows()) {
+                /** Some changes get the stamp of the one before. */
+                @Override
+                public long stamp(int family) {
+                    long stamp = real.stamp(family);
+                    return stamp == NO_STAMP ? stamp : stamp / 4;
+                }
+            };
+        }
+
+@Override public KeyRecord record(UUID key) {
             KeyRecord record = ledger.record(key);
             return record != null && isForgotten(record) ? null : record;
         }

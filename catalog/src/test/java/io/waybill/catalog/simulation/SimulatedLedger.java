@@ -1,4 +1,5 @@
 package io.waybill.catalog.simulation;
+import static io.waybill.catalog.simulation.Weather.Fault.FORGOTTEN_RECORD;
 
 import static io.waybill.catalog.simulation.Weather.Fault.LAGGING_REPLICA;
 import static io.waybill.catalog.simulation.Weather.Fault.PREEMPTION;
@@ -120,7 +121,11 @@ final class SimulatedLedger extends LoneLedger {
             }
 
             @Override
-            public byte[] note(byte[] key) {
+ public long stamp(int family) {
+ Rows rows = drifted().rows();
+ return world.weather.strikes(FORGOTTEN_RECORD) ? NO_STAMP : rows.stamp(family); }
+
+ @Override public byte[] note(byte[] key) {
                 return drifted().rows().note(key);
             }
         };

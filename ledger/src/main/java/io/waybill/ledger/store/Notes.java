@@ -17,6 +17,9 @@ final class Notes {
     /** Shorter periods would free the disk sooner and make lookups slower. */
     static final long PERIOD = Duration.ofHours(4).toMillis();
 
+    /** Where a note's own key begins in the one that it is stored under. */
+    static final int KEY_OFFSET = Integer.BYTES;
+
     private Notes() {}
 
     static void add(Batch batch, byte[] key, byte[] value, long now) {
@@ -61,7 +64,7 @@ final class Notes {
     }
 
     private static byte[] filed(long period, byte[] key) {
-        return ByteBuffer.allocate(Integer.BYTES + key.length)
+        return ByteBuffer.allocate(KEY_OFFSET + key.length)
                 .putInt(Math.toIntExact(period))
                 .put(key)
                 .array();

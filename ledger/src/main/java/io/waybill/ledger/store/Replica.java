@@ -30,6 +30,8 @@ public sealed class Replica permits Store {
 
     private final Backend backend;
     private final AtomicInteger digestsRunning = new AtomicInteger();
+    private final ChangeStamps stamps = new ChangeStamps();
+    private final Rows newest;
     private volatile Position position;
     private volatile long timeMillis;
     private long sweptAtMillis;
@@ -38,6 +40,7 @@ public sealed class Replica permits Store {
         this.backend = backend;
         this.position = Position.of(backend);
         this.timeMillis = position.timeMillis();
+ this.newest = new RowsOf(backend, this::timeMillis, stamps);
     }
 
     /** A replica on the heap, for tests and simulations. */
@@ -74,7 +77,7 @@ public sealed class Replica permits Store {
         }
         at.writeTo(batch);
         advanceTime(at.timeMillis());
-        backend.write(batch);
+        stamps.during(batch.changes(), () -> backend.write(batch));
         position = at;
         sweep();
         return verdicts;
@@ -101,7 +104,7 @@ public sealed class Replica permits Store {
 
     /** See {@link io.waybill.ledger.Ledger#rows}. */
     public Rows rows() {
-        return new RowsOf(backend, this::timeMillis);
+        return newest;
     }
 
     /** See {@link io.waybill.ledger.Ledger#read}. */
@@ -135,8 +138,9 @@ public sealed class Replica permits Store {
         timeMillis = millis;
     }
 
-    /** Takes up a backend whose content was replaced. */
-    final synchronized void reload() {
+    /** Changes the backend's content other than by the log, and takes it up. */
+    final synchronized void replace(Runnable change) {
+        stamps.duringAnyChange(change);
         position = Position.of(backend);
     }
 
@@ -200,7 +204,15 @@ public sealed class Replica permits Store {
         }
     }
 
-    private record RowsOf(View view, LongSupplier time) implements Rows {
+    private record RowsOf(View view, LongSupplier time, @Nullable ChangeStamps stamps) implements Rows {
+        RowsOf(View view, LongSupplier time) {
+            this(view, time, null);
+        }
+
+        @Override
+        public long stamp(int family) {
+            return stamps == null ? NO_STAMP : stamps.of(family);
+        }
         @Override
         public byte @Nullable [] get(byte[] key) {
             return view.get(Space.ROWS, key);

@@ -53,21 +53,16 @@ public final class Store extends Replica implements AutoCloseable {
     public synchronized void prepare(Collection<UUID> keys, long untilMillis, List<Edit.Put> rows) {
         checkState(appliedIndex() == 0, "Only the log may change a store once it has begun");
         writes.drain();
-        disk.use(database -> {
-            Batch batch = new Batch();
-            rows.forEach(row -> batch.put(Space.ROWS, row.key(), row.value()));
+        replace(() -> disk.use(database -> { Batch batch = new Batch(); rows.forEach(row -> batch.put(Space.ROWS, row.key(), row.value()));
             keys.forEach(key -> KeyRecords.expire(database, batch, key));
             Position.of(database).losingKeysUntil(untilMillis).writeTo(batch);
-            database.write(batch);
-        });
-        reload();
+            database.write(batch); }));
     }
 
     void restore(Path backup) {
-        disk.replace(backup, false, copy -> {
+        replace(() -> disk.replace(backup, false, copy -> {
             copy.verifyChecksums();
-            rewind(copy);
-        });
+            rewind(copy); }));
     }
 
     /** Makes the content the start of a new log. The store must be closed next. */
@@ -96,11 +91,9 @@ public final class Store extends Replica implements AutoCloseable {
     /** Replaces the content with that of a checkpoint on the same file system, which is left as it is. */
     public synchronized void install(Path checkpoint) {
         writes.drain();
-        disk.replace(checkpoint, true, staged -> {
+        replace(() -> disk.replace(checkpoint, true, staged -> {
             Position.raiseFormat(staged);
-            advanceTime(Position.of(staged).timeMillis());
-        });
-        reload();
+            advanceTime(Position.of(staged).timeMillis()); }));
     }
 
     public Stats stats() {

@@ -28,7 +28,10 @@ public final class CheckRow {
     }
 
     public static boolean isChecked(Ledger ledger, long tableId) {
-        byte[] row = ledger.rows().get(key(tableId));
+        return isChecked(ledger, ledger.rows().get(key(tableId)));
+    }
+
+    public static boolean isChecked(Ledger ledger, byte @Nullable [] row) {
         long doubt = Gap.doubtOf(ledger);
         return row == null ? doubt == 0 : Arrays.equals(row, checked(doubt));
     }

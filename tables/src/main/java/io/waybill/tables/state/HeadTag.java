@@ -58,7 +58,7 @@ public final class HeadTag {
                 table.head(),
                 table.definition(),
                 refs,
-                table.lists(),
+                table.recent(), table.lists(),
                 head != null
                         ? table.excerpt()
                         : new AtomicReference<>(table.excerpt().get()));

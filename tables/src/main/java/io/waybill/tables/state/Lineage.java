@@ -1,4 +1,6 @@
 package io.waybill.tables.state;
+import org.apache.iceberg.SnapshotRef;
+import java.util.Map;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
@@ -18,6 +20,11 @@ import org.jspecify.annotations.Nullable;
 public final class Lineage {
     private final long tableId;
     private final Overlay rows;
+
+    /** A draft's own, which follow its rows. Null if only the rows can tell. */
+    private final @Nullable Map<String, SnapshotRef> refs;
+
+    private RecentSnapshots recent;
 
     /**
      * @param serial counts the table's snapshots from 1
@@ -54,8 +61,19 @@ public final class Lineage {
     }
 
     public Lineage(long tableId, Overlay rows) {
+        this(tableId, rows, null, RecentSnapshots.NONE);
+    }
+
+    /** For a draft, which must add and expire snapshots through this lineage alone. */
+    Lineage(long tableId, Overlay rows, @Nullable Map<String, SnapshotRef> refs, RecentSnapshots recent) {
         this.tableId = tableId;
         this.rows = rows;
+        this.refs = refs;
+        this.recent = recent;
+    }
+
+    RecentSnapshots recent() {
+        return recent;
     }
 
     public long tableId() {
@@ -67,11 +85,17 @@ public final class Lineage {
     }
 
     public @Nullable Landed landed(long snapshotId) {
-        byte[] row = rows.get(key(snapshotId));
-        byte[] value = row != null ? row : rows.note(key(snapshotId));
-        if (value == null) {
-            return null;
+        RecentSnapshots.Recent known = recent.find(snapshotId);
+        if (known != null) {
+            return known.landed();
         }
+        byte[] key = key(snapshotId);
+        byte[] row = rows.get(key);
+        byte[] value = row != null ? row : rows.note(key);
+        return value == null ? null : decode(snapshotId, value, row != null);
+    }
+
+    private Landed decode(long snapshotId, byte[] value, boolean retained) {
         Unpacker in = new Unpacker(value);
         long ordinal = in.number();
         Receipt receipt = new Receipt(tableId, Entry.versionOf(ordinal), in.number(), snapshotId, in.number());
@@ -88,11 +112,14 @@ public final class Lineage {
                 in.hasMore() ? in.number() : 0,
                 in.hasMore() ? in.number() : serial,
                 in.hasMore() ? in.number() : serial,
-                in.hasMore() ? in.text() : "",
-                row != null);
+                in.hasMore() ? in.text() : "", retained);
     }
 
     public @Nullable Long headOf(String ref) {
+        if (refs != null) {
+            SnapshotRef head = refs.get(ref);
+            return head == null ? null : head.snapshotId();
+        }
         byte[] json = rows.get(RowKind.REF.of(tableId).text(ref).pack());
         return json == null ? null : RefJson.snapshotIdIn(new String(json, UTF_8));
     }
@@ -105,7 +132,7 @@ public final class Lineage {
     }
 
     public boolean retains(long snapshotId) {
-        return rows.get(key(snapshotId)) != null;
+        return recent.find(snapshotId) != null || rows.get(key(snapshotId)) != null;
     }
 
     /**
@@ -121,6 +148,10 @@ public final class Lineage {
 
     /** A snapshot that the table still has. */
     public @Nullable SnapshotInfo snapshot(@Nullable Long snapshotId) {
+        RecentSnapshots.Recent known = snapshotId == null ? null : recent.find(snapshotId);
+        if (known != null) {
+            return known.snapshot();
+        }
         Entry entry = snapshotId == null ? null : entry(snapshotId);
         return entry == null ? null : SnapshotInfo.of(entry);
     }
@@ -151,8 +182,7 @@ public final class Lineage {
     }
 
     void add(
-            SnapshotInfo snapshot,
-            long ordinal,
+            SnapshotInfo snapshot, int jsonBytes, long ordinal,
             long stamp,
             long serial,
             long source,
@@ -181,12 +211,15 @@ public final class Lineage {
                 .number(liveFiles)
                 .number(!appends ? serial : parent == null ? 0 : parent.lastNonAppend)
                 .number(!appends || !isBlind ? serial : parent == null ? 0 : parent.lastNonBlind);
-        rows.put(key(snapshot.id()), out.text(principal).pack());
+        byte[] row = out.text(principal).pack();
+        rows.put(key(snapshot.id()), row);
+        recent = recent.plus(new RecentSnapshots.Recent(decode(snapshot.id(), row, true), snapshot, jsonBytes));
     }
 
     /** Returns whether the table had the snapshot. */
     boolean expire(long snapshotId, RefHeads refs) {
-        if (rows.turnIntoNote(key(snapshotId)) == null) {
+        recent = recent.minus(snapshotId);
+if (rows.turnIntoNote(key(snapshotId)) == null) {
             return false;
         }
         Origin.expire(this, snapshotId).runs().forEach(run -> new Runs(this).expire(run, refs));

@@ -31,8 +31,7 @@ public record TableState(
         long id,
         Head head,
         Definition definition,
-        Map<String, SnapshotRef> refs,
-        Map<ListKind, HistoryList> lists,
+        Map<String, SnapshotRef> refs, RecentSnapshots recent, Map<ListKind, HistoryList> lists,
         AtomicReference<@Nullable Excerpt> excerpt) {
     /** A guess, until an entry is read. */
     private static final long BYTES_PER_UNREAD_ENTRY = 120;
@@ -68,7 +67,7 @@ public record TableState(
 
     /** Only to be rendered in a reply. */
     public TableState showing(ShownProperties shown) {
-        return shown.isEmpty() ? this : new TableState(id, head, definition.showing(shown), refs, lists, excerpt);
+        return shown.isEmpty() ? this : new TableState(id, head, definition.showing(shown), refs, recent, lists, excerpt);
     }
 
     /** Brings all of its history into memory, or throws {@link Superseded}. Refuses if no metadata file can hold it. */
@@ -128,7 +127,7 @@ public record TableState(
                                 .plus(list(kind).entriesFrom(end, head.version())));
             }
         }
-        return new TableState(id, head, definition, refs, lighter, excerpt);
+        return new TableState(id, head, definition, refs, recent, lighter, excerpt);
     }
 
     private boolean isLong(ListKind kind) {
@@ -148,7 +147,7 @@ public record TableState(
         return definition.weight()
                 + (last == null ? 0 : last.weight())
                 + BYTES_PER_UNREAD_ENTRY * unread
-                + 200L * refs.size()
+                + 200L * refs.size() + recent.weight()
                 + lists.values().stream().mapToLong(HistoryList::weight).sum();
     }
 
@@ -201,7 +200,7 @@ public record TableState(
                 lists.put(kind, extended != null ? extended : unread(kind, refs));
             }
             Excerpt last = known == null || head.window() == null ? null : known.excerpt.get();
-            return new TableState(id, head, definition, refs, lists, new AtomicReference<>(last));
+            return new TableState(id, head, definition, refs, RecentSnapshots.NONE, lists, new AtomicReference<>(last));
         }
 
         /** The known version's list brought up to date, or null if that would be more work than it saves. */
