@@ -1,5 +1,4 @@
 package io.waybill.catalog;
-import io.waybill.ledger.RememberingLedger;
 
 import static java.util.Objects.requireNonNull;
 
@@ -42,6 +41,7 @@ import io.waybill.catalog.upkeep.Janitor;
 import io.waybill.catalog.upkeep.TableChecks;
 import io.waybill.catalog.views.Views;
 import io.waybill.ledger.Ledger;
+import io.waybill.ledger.RememberingLedger;
 import io.waybill.ledger.Rows;
 import io.waybill.ledger.UnavailableException;
 import io.waybill.protocol.Ownership;
@@ -116,7 +116,7 @@ public final class Catalog {
 
     /** @param toOwner serves a request at the owner of its {@linkplain #routeOf route} */
     public Catalog(Ledger replica, FileIO io, Settings settings, Platform platform, Function<Request, Reply> toOwner) {
- this.ledger = new RememberingLedger(replica, settings.cacheBytes() / 8);
+        this.ledger = new RememberingLedger(replica, settings.cacheBytes() / 8);
         this.warehouse = new Warehouse(
                 io,
                 settings.warehouses(),
@@ -125,7 +125,7 @@ public final class Catalog {
                 new Parallel(platform),
                 ledger::mayDeleteFiles);
         Manifests manifests = new Manifests(warehouse, platform.random(), settings.cacheBytes() / 3);
-        
+
         this.memory = new WorkingMemory(settings.workingBytes());
         this.decider = new Decider(ledger, settings.maxInFlight(), new Waits(platform));
         this.lender = new Lender(platform, toOwner);

@@ -2,10 +2,12 @@ package io.waybill.catalog;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.waybill.protocol.Problem;
 import io.waybill.tables.memory.Content;
+import java.io.UncheckedIOException;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.apache.iceberg.util.JsonUtil;
@@ -31,7 +33,13 @@ public record Reply(int status, Map<String, String> headers, Content content, bo
     }
 
     static Reply json(int status, JsonNode body) {
-        return new Reply(status, Map.of(), body.toString().getBytes(UTF_8), false);
+        try {
+            // A node's toString would make new buffers for each thread, and each request has its own.
+            return new Reply(
+                    status, Map.of(), JsonUtil.mapper().writeValueAsString(body).getBytes(UTF_8), false);
+        } catch (JsonProcessingException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     public static Reply noContent() {

@@ -64,22 +64,22 @@ class CommitCostTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             # Table | Request      | Ledger reads | Edits | Storage reads | Storage writes | At most, KB
-            PLAIN   | OUR_APPEND   |           15 |     8 |             1 |              2 |         255
+            PLAIN   | OUR_APPEND   |           15 |     8 |             1 |              2 |         205
             PLAIN   | OUR_LOAD     |            2 |     0 |             0 |              0 |          35
-            PLAIN   | STOCK_APPEND |           18 |     9 |             3 |              1 |         395
-            PLAIN   | STOCK_LOAD   |            2 |     0 |             0 |              0 |          20
-            PLAIN   | ROW_DELTA    |           23 |    10 |             5 |              1 |         505
-            PLAIN   | OVERWRITE    |           22 |    11 |             4 |              1 |         500
+            PLAIN   | STOCK_APPEND |           18 |     9 |             3 |              1 |         330
+            PLAIN   | STOCK_LOAD   |            2 |     0 |             0 |              0 |          25
+            PLAIN   | ROW_DELTA    |           23 |    10 |             5 |              1 |         420
+            PLAIN   | OVERWRITE    |           22 |    11 |             4 |              1 |         400
             PLAIN   | EXPIRY       |           17 |    13 |             0 |              1 |         220
-            WIDE    | OUR_APPEND   |           15 |     8 |             1 |              2 |         370
-            WIDE    | STOCK_APPEND |           18 |     9 |             3 |              1 |         470
+            WIDE    | OUR_APPEND   |           15 |     8 |             1 |              2 |         285
+            WIDE    | STOCK_APPEND |           18 |     9 |             3 |              1 |         375
             WIDE    | STOCK_LOAD   |            2 |     0 |             0 |              0 |          20
-            MANAGED | OUR_APPEND   |           15 |     8 |             1 |              2 |         250
-            MANAGED | STOCK_APPEND |           18 |     9 |             3 |              1 |         395
+            MANAGED | OUR_APPEND   |           15 |     8 |             1 |              2 |         200
+            MANAGED | STOCK_APPEND |           18 |     9 |             3 |              1 |         330
             MANAGED | STOCK_LOAD   |            2 |     0 |             0 |              0 |          20
-            COLD    | OUR_APPEND   |           55 |     8 |             2 |              2 |         380
-            COLD    | STOCK_APPEND |           71 |     9 |             4 |              1 |         565
-            COLD    | STOCK_LOAD   |           19 |     0 |             0 |              0 |         115
+            COLD    | OUR_APPEND   |           55 |     8 |             2 |              2 |         315
+            COLD    | STOCK_APPEND |           71 |     9 |             4 |              1 |         470
+            COLD    | STOCK_LOAD   |           19 |     0 |             0 |              0 |         120
             """)
     void aRequestCostsWhatIsStated(
             Shape shape, Kind kind, int reads, int edits, int storageReads, int storageWrites, long kilobytes) {

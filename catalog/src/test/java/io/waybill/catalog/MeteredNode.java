@@ -1,31 +1,21 @@
 package io.waybill.catalog;
-import io.waybill.ledger.WatchedLedger;
-import io.waybill.ledger.Derivation;
-import io.waybill.ledger.ForwardingRows;
 
 import com.google.common.collect.Multiset;
 import com.google.common.collect.TreeMultiset;
 import com.sun.management.ThreadMXBean;
 import io.waybill.ledger.Command;
-import io.waybill.ledger.ForwardingLedger;
-import io.waybill.ledger.KeyRecord;
 import io.waybill.ledger.KeyTag;
-import io.waybill.ledger.Ledger;
-import io.waybill.ledger.Rows;
 import io.waybill.ledger.Unpacker;
-import io.waybill.ledger.Verdict;
+import io.waybill.ledger.WatchedLedger;
 import io.waybill.tables.state.RowKind;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BiPredicate;
-import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.apache.iceberg.io.FileIO;
@@ -84,7 +74,11 @@ final class MeteredNode {
     MeteredNode(TestCatalog catalog) {
         Settings settings = new Settings(List.of(catalog.warehouse), true, 64 << 20, 1000);
         node = new Catalog(
-                new WatchedLedger(catalog.ledger, new Counter()), counted(catalog.io), settings, platform, _ -> Reply.noContent());
+                new WatchedLedger(catalog.ledger, new Counter()),
+                counted(catalog.io),
+                settings,
+                platform,
+                _ -> Reply.noContent());
     }
 
     /** Serves it on a new thread, as a node does, and waits for all the work that it started. */
@@ -106,7 +100,6 @@ final class MeteredNode {
                 storageWrites.getAndSet(0),
                 allocated.getAndSet(0));
     }
-
 
     private static String callers() {
         return StackWalker.getInstance()

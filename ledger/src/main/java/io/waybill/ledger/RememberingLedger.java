@@ -16,8 +16,7 @@ public final class RememberingLedger extends ForwardingLedger {
 
     private final @Nullable Result[] slots;
 
-    private record Result(
-            Derivation<?, ?> derivation, Object key, Object value, int[] families, long[] stamps) {
+    private record Result(Derivation<?, ?> derivation, Object key, Object value, int[] families, long[] stamps) {
         boolean standsIn(Rows rows) {
             for (int i = 0; i < families.length; i++) {
                 if (rows.stamp(families[i]) != stamps[i]) {

@@ -20,6 +20,7 @@ public interface Rows {
     default <K, V> V derive(Derivation<K, V> derivation, K key) {
         return derivation.reader().apply(this, key);
     }
+
     byte @Nullable [] get(byte[] key);
 
     /** Visits the rows in {@code [from, to)} in order, for as long as the visitor returns true. */

@@ -51,6 +51,7 @@ public final class WatchedLedger extends ForwardingLedger {
         public long stamp(int family) {
             return rows.stamp(family);
         }
+
         @Override
         public byte @Nullable [] get(byte[] key) {
             watcher.read(key);

@@ -244,6 +244,11 @@ public abstract class WholeFileIO implements DelegateFileIO {
         }
 
         @Override
+        public int available() {
+            return position < partStart ? 0 : (int) Math.max(0, partStart + part.bytes.length - position);
+        }
+
+        @Override
         public long getPos() {
             return position;
         }

@@ -1,5 +1,4 @@
 package io.waybill.catalog.keys;
-import io.waybill.ledger.Derivation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -11,6 +10,7 @@ import io.waybill.catalog.Principal;
 import io.waybill.catalog.Waits;
 import io.waybill.ledger.Command;
 import io.waybill.ledger.Condition;
+import io.waybill.ledger.Derivation;
 import io.waybill.ledger.KeyRecord;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.UnavailableException;
@@ -59,7 +59,8 @@ public final class Decider {
     private static final int MAX_TRIES = 100;
     private static final Condition NEVER_SECURED = new Condition.Absent(CheckedProperties.securedKey());
 
-    private static final Derivation<String, Boolean> IS_OPEN = new Derivation<>("open", (rows, _) -> NEVER_SECURED.holds(rows));
+    private static final Derivation<String, Boolean> IS_OPEN =
+            new Derivation<>("open", (rows, _) -> NEVER_SECURED.holds(rows));
 
     private final Ledger ledger;
     private final Waits waits;

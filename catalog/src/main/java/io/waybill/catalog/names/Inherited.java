@@ -1,11 +1,11 @@
 package io.waybill.catalog.names;
-import io.waybill.ledger.Derivation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Suppliers;
 import com.google.common.primitives.Bytes;
 import io.waybill.catalog.keys.Transaction;
+import io.waybill.ledger.Derivation;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Rows;
 import io.waybill.tables.commit.rebase.RebaseConsent;
@@ -15,9 +15,7 @@ import io.waybill.tables.state.WindowRule;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.iceberg.TableProperties;
@@ -28,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 public final class Inherited {
     private static final CompletableFuture<Void> READY = CompletableFuture.completedFuture(null);
 
-    private static final Derivation<Namespace, List<Level>> LEVELS = new Derivation<>("inherited", (rows, namespace) -> read(rows::get, namespace));
+    private static final Derivation<Namespace, List<Level>> LEVELS =
+            new Derivation<>("inherited", (rows, namespace) -> read(rows::get, namespace));
 
     /** The namespaces that have a row, the nearest first. */
     private final Supplier<List<Level>> levels;
@@ -56,7 +55,8 @@ public final class Inherited {
         }
     }
 
-    private Inherited(Supplier<List<Level>> levels, CompletableFuture<Void> current) { this.levels = levels;
+    private Inherited(Supplier<List<Level>> levels, CompletableFuture<Void> current) {
+        this.levels = levels;
         this.current = current;
     }
 
@@ -78,13 +78,13 @@ public final class Inherited {
     /** As they are now, which becomes a condition of the transaction. */
     public static Inherited fixed(Transaction transaction, Namespace namespace) {
         List<Level> levels = read(transaction::get, namespace);
- return new Inherited(() -> levels, READY);
+        return new Inherited(() -> levels, READY);
     }
 
     /** The windows of a namespace's tables. */
     public static WindowRule.Finder windows(Rows rows, Namespace namespace) {
         Inherited inherited = once(rows, namespace);
-return table -> WindowRule.of(property -> inherited.get(table, property));
+        return table -> WindowRule.of(property -> inherited.get(table, property));
     }
 
     private static List<Level> read(Function<byte[], byte @Nullable []> rows, Namespace namespace) {
@@ -109,8 +109,11 @@ return table -> WindowRule.of(property -> inherited.get(table, property));
     public @Nullable String get(String property) {
         Parallel.await(current);
         for (Level level : levels.get()) {
- String value = level.get(property);
- if (value != null) { return value; } }
+            String value = level.get(property);
+            if (value != null) {
+                return value;
+            }
+        }
         return null;
     }
 

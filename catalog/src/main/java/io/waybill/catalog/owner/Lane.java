@@ -1,17 +1,17 @@
 package io.waybill.catalog.owner;
-import io.waybill.tables.state.RowKind;
-import io.waybill.tables.state.QuietRows;
-import io.waybill.ledger.Rows;
-import io.waybill.ledger.Family;
 
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import io.waybill.catalog.Waits;
+import io.waybill.ledger.Family;
 import io.waybill.ledger.Ledger;
+import io.waybill.ledger.Rows;
 import io.waybill.tables.state.Draft;
 import io.waybill.tables.state.Head;
 import io.waybill.tables.state.Overlay;
+import io.waybill.tables.state.QuietRows;
+import io.waybill.tables.state.RowKind;
 import io.waybill.tables.state.TableState;
 import java.util.ArrayList;
 import java.util.List;
@@ -69,7 +69,7 @@ final class Lane {
         this.slots = new QueueSlots(MAX_UNDECIDED, waits);
         this.metronome = new Metronome(waits);
         this.tableId = tableId;
-this.familyOfHead = Family.of(RowKind.HEAD.of(tableId).pack());
+        this.familyOfHead = Family.of(RowKind.HEAD.of(tableId).pack());
         this.ledger = ledger;
         this.onResize = onResize;
     }
@@ -98,9 +98,10 @@ this.familyOfHead = Family.of(RowKind.HEAD.of(tableId).pack());
                     .map(Link::table)
                     .filter(table -> table != null && table.head().isSameVersion(head))
                     .findFirst()
-                    .orElseGet(() -> TableState.read(ledger, tableId, known, this::reweigh))); }
- stampOfHead = stamp;
- return committed;
+                    .orElseGet(() -> TableState.read(ledger, tableId, known, this::reweigh)));
+        }
+        stampOfHead = stamp;
+        return committed;
     }
 
     /** The committed version in memory, or 0. */
@@ -231,9 +232,9 @@ this.familyOfHead = Family.of(RowKind.HEAD.of(tableId).pack());
             return;
         }
         committed = table;
-// The table may have been erased since this version landed.
-stampOfHead = Rows.NO_STAMP;
-reweigh();
+        // The table may have been erased since this version landed.
+        stampOfHead = Rows.NO_STAMP;
+        reweigh();
     }
 
     private synchronized void reweigh() {

@@ -1,5 +1,4 @@
 package io.waybill.catalog.tables;
-import io.waybill.catalog.names.Naming;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -17,10 +16,10 @@ import io.waybill.catalog.Request;
 import io.waybill.catalog.Waits;
 import io.waybill.catalog.keys.Transaction;
 import io.waybill.catalog.names.Dropped;
-import io.waybill.catalog.names.FormerName;
 import io.waybill.catalog.names.Inherited;
 import io.waybill.catalog.names.Managed;
 import io.waybill.catalog.names.Names;
+import io.waybill.catalog.names.Naming;
 import io.waybill.catalog.owner.Changed;
 import io.waybill.catalog.owner.Pipeline;
 import io.waybill.catalog.turns.Turns;
@@ -54,7 +53,6 @@ import io.waybill.tables.state.WindowRule;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
@@ -369,7 +367,7 @@ public final class TableReads {
     /** Null if the table lost the name meanwhile, since the version may have been made under another. */
     private @Nullable TableState newest(TableIdentifier name, boolean withFile) {
         Naming naming = Naming.of(ledger.rows(), name);
- long tableId = resolve(name, naming);
+        long tableId = resolve(name, naming);
         checks.beforeLoad(name, tableId);
         TableState table = withFile ? pipeline.loaded(tableId, windows(name)) : pipeline.committed(tableId);
         if (table == null) {
@@ -379,7 +377,7 @@ public final class TableReads {
     }
 
     private static long resolve(TableIdentifier name, Naming naming) {
- Long tableId = naming.tableId();
+        Long tableId = naming.tableId();
         if (tableId == null) {
             throw Names.noSuchTable(name);
         }

@@ -1,5 +1,4 @@
 package io.waybill.catalog.upkeep;
-import io.waybill.catalog.names.Naming;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
@@ -8,6 +7,7 @@ import io.waybill.catalog.keys.Outcome;
 import io.waybill.catalog.keys.Transaction;
 import io.waybill.catalog.names.Names;
 import io.waybill.catalog.names.Namespaces;
+import io.waybill.catalog.names.Naming;
 import io.waybill.catalog.owner.Changed;
 import io.waybill.catalog.owner.Pipeline;
 import io.waybill.ledger.Gap;
@@ -141,7 +141,9 @@ public final class TableChecks {
     /** Returns once the table is checked. If it lacks a file the load gets 422, since trying again will not help. */
     public void beforeLoad(TableIdentifier name, long tableId) {
         Naming naming = Naming.of(ledger.rows(), name);
-        if (!(Objects.equals(naming.tableId(), tableId) ? naming.isOfCheckedTable(ledger) : CheckRow.isChecked(ledger, tableId))) {
+        if (!(Objects.equals(naming.tableId(), tableId)
+                ? naming.isOfCheckedTable(ledger)
+                : CheckRow.isChecked(ledger, tableId))) {
             awaitChecks(List.of(new Changed(tableId, name)), reason -> new Refusal(Problem.UNPROCESSABLE, reason));
         }
     }
@@ -159,8 +161,9 @@ public final class TableChecks {
         List<Changed> tables = new ArrayList<>();
         for (TableIdentifier name : names) {
             Naming naming = Naming.of(ledger.rows(), name);
- Long tableId = naming.tableId();
- if (tableId != null && !naming.isOfCheckedTable(ledger)) { tables.add(new Changed(tableId, name));
+            Long tableId = naming.tableId();
+            if (tableId != null && !naming.isOfCheckedTable(ledger)) {
+                tables.add(new Changed(tableId, name));
             }
         }
         if (!tables.isEmpty()) {

@@ -1,6 +1,4 @@
 package io.waybill.catalog.simulation;
-import io.waybill.ledger.Rows;
-import io.waybill.ledger.ForwardingRows;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -8,8 +6,10 @@ import io.waybill.catalog.keys.Outcome;
 import io.waybill.ledger.Command;
 import io.waybill.ledger.Edit;
 import io.waybill.ledger.ForwardingLedger;
+import io.waybill.ledger.ForwardingRows;
 import io.waybill.ledger.KeyRecord;
 import io.waybill.ledger.Ledger;
+import io.waybill.ledger.Rows;
 import io.waybill.ledger.Verdict;
 import java.time.Duration;
 import java.util.List;
@@ -24,7 +24,7 @@ enum PlantedBug {
     EARLY_EXPIRY(Promise.SAME_OUTCOME),
     UNCHECKED_CONDITIONS(Promise.LINEAR_HISTORY),
     FORGOTTEN_NOTES(Promise.AT_MOST_ONCE),
- RECORD_THAT_MISSES_A_CHANGE(Promise.FRESH_READS);
+    RECORD_THAT_MISSES_A_CHANGE(Promise.FRESH_READS);
 
     final Promise breaks;
 
@@ -89,17 +89,20 @@ enum PlantedBug {
 
         @Override
         public Rows rows() {
-            return bug != RECORD_THAT_MISSES_A_CHANGE ? ledger.rows() : new ForwardingRows(ledger.rows()) {
-                /** Some changes get the stamp of the one before. */
-                @Override
-                public long stamp(int family) {
-                    long stamp = real.stamp(family);
-                    return stamp == NO_STAMP ? stamp : stamp / 4;
-                }
-            };
+            return bug != RECORD_THAT_MISSES_A_CHANGE
+                    ? ledger.rows()
+                    : new ForwardingRows(ledger.rows()) {
+                        /** Some changes get the stamp of the one before. */
+                        @Override
+                        public long stamp(int family) {
+                            long stamp = real.stamp(family);
+                            return stamp == NO_STAMP ? stamp : stamp / 4;
+                        }
+                    };
         }
 
-@Override public KeyRecord record(UUID key) {
+        @Override
+        public KeyRecord record(UUID key) {
             KeyRecord record = ledger.record(key);
             return record != null && isForgotten(record) ? null : record;
         }

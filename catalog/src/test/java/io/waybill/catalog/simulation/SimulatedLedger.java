@@ -1,6 +1,6 @@
 package io.waybill.catalog.simulation;
-import static io.waybill.catalog.simulation.Weather.Fault.FORGOTTEN_RECORD;
 
+import static io.waybill.catalog.simulation.Weather.Fault.FORGOTTEN_RECORD;
 import static io.waybill.catalog.simulation.Weather.Fault.LAGGING_REPLICA;
 import static io.waybill.catalog.simulation.Weather.Fault.PREEMPTION;
 import static io.waybill.catalog.simulation.Weather.Fault.REORDERED_COMMAND;
@@ -121,11 +121,13 @@ final class SimulatedLedger extends LoneLedger {
             }
 
             @Override
- public long stamp(int family) {
- Rows rows = drifted().rows();
- return world.weather.strikes(FORGOTTEN_RECORD) ? NO_STAMP : rows.stamp(family); }
+            public long stamp(int family) {
+                Rows rows = drifted().rows();
+                return world.weather.strikes(FORGOTTEN_RECORD) ? NO_STAMP : rows.stamp(family);
+            }
 
- @Override public byte[] note(byte[] key) {
+            @Override
+            public byte[] note(byte[] key) {
                 return drifted().rows().note(key);
             }
         };

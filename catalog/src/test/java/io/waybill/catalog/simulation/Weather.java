@@ -19,8 +19,8 @@ final class Weather {
         SECOND_OWNER,
         /** A thread is put aside in the middle of its work, as it reads the ledger. */
         PREEMPTION,
-/** A node finds that it no longer has something that it had derived from rows. */
-FORGOTTEN_RECORD,
+        /** A node finds that it no longer has something that it had derived from rows. */
+        FORGOTTEN_RECORD,
         LOST_REPLY,
         /** A copy of a request arrives on its own, at once or long after. */
         REPEATED_REQUEST

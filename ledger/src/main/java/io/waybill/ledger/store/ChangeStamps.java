@@ -32,7 +32,11 @@ final class ChangeStamps {
 
     void duringAnyChange(Runnable write) {
         ofAll = Rows.NO_STAMP;
-        try { write.run(); } finally { ofAll = ++last; }
+        try {
+            write.run();
+        } finally {
+            ofAll = ++last;
+        }
     }
 
     private void set(List<Change> changes, long stamp) {

@@ -40,7 +40,7 @@ public sealed class Replica permits Store {
         this.backend = backend;
         this.position = Position.of(backend);
         this.timeMillis = position.timeMillis();
- this.newest = new RowsOf(backend, this::timeMillis, stamps);
+        this.newest = new RowsOf(backend, this::timeMillis, stamps);
     }
 
     /** A replica on the heap, for tests and simulations. */
@@ -204,7 +204,8 @@ public sealed class Replica permits Store {
         }
     }
 
-    private record RowsOf(View view, LongSupplier time, @Nullable ChangeStamps stamps) implements Rows {
+    private record RowsOf(
+            View view, LongSupplier time, @Nullable ChangeStamps stamps) implements Rows {
         RowsOf(View view, LongSupplier time) {
             this(view, time, null);
         }
@@ -213,6 +214,7 @@ public sealed class Replica permits Store {
         public long stamp(int family) {
             return stamps == null ? NO_STAMP : stamps.of(family);
         }
+
         @Override
         public byte @Nullable [] get(byte[] key) {
             return view.get(Space.ROWS, key);

@@ -53,16 +53,20 @@ public final class Store extends Replica implements AutoCloseable {
     public synchronized void prepare(Collection<UUID> keys, long untilMillis, List<Edit.Put> rows) {
         checkState(appliedIndex() == 0, "Only the log may change a store once it has begun");
         writes.drain();
-        replace(() -> disk.use(database -> { Batch batch = new Batch(); rows.forEach(row -> batch.put(Space.ROWS, row.key(), row.value()));
+        replace(() -> disk.use(database -> {
+            Batch batch = new Batch();
+            rows.forEach(row -> batch.put(Space.ROWS, row.key(), row.value()));
             keys.forEach(key -> KeyRecords.expire(database, batch, key));
             Position.of(database).losingKeysUntil(untilMillis).writeTo(batch);
-            database.write(batch); }));
+            database.write(batch);
+        }));
     }
 
     void restore(Path backup) {
         replace(() -> disk.replace(backup, false, copy -> {
             copy.verifyChecksums();
-            rewind(copy); }));
+            rewind(copy);
+        }));
     }
 
     /** Makes the content the start of a new log. The store must be closed next. */
@@ -93,7 +97,8 @@ public final class Store extends Replica implements AutoCloseable {
         writes.drain();
         replace(() -> disk.replace(checkpoint, true, staged -> {
             Position.raiseFormat(staged);
-            advanceTime(Position.of(staged).timeMillis()); }));
+            advanceTime(Position.of(staged).timeMillis());
+        }));
     }
 
     public Stats stats() {

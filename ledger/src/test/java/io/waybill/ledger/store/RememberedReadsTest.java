@@ -45,28 +45,40 @@ class RememberedReadsTest {
     void agreesWithTheRowsThroughAnyEdits() {
         Random random = new Random(1);
         List<Derivation<List<ByteBuffer>, String>> derivations = List.of(
-                new Derivation<>("get", (rows, keys) -> Arrays.toString(rows.get(keys.getFirst().array()))),
-                new Derivation<>("note", (rows, keys) -> Arrays.toString(rows.note(keys.getFirst().array()))),
+                new Derivation<>(
+                        "get",
+                        (rows, keys) -> Arrays.toString(rows.get(keys.getFirst().array()))),
+                new Derivation<>(
+                        "note",
+                        (rows, keys) ->
+                                Arrays.toString(rows.note(keys.getFirst().array()))),
                 new Derivation<>("scan", (rows, keys) -> {
                     List<String> found = new ArrayList<>();
-                    rows.scan(keys.getFirst().array(), keys.getLast().array(), (key, value) -> found.add(Arrays.toString(key) + value[0]));
+                    rows.scan(
+                            keys.getFirst().array(),
+                            keys.getLast().array(),
+                            (key, value) -> found.add(Arrays.toString(key) + value[0]));
                     return found.toString();
                 }));
-        List<List<ByteBuffer>> ranges = Stream.generate(() -> anyRange(random)).limit(80).toList();
+        List<List<ByteBuffer>> ranges =
+                Stream.generate(() -> anyRange(random)).limit(80).toList();
         for (int step = 0; step < 2000; step++) {
-            List<ByteBuffer> range = random.nextBoolean() ? anyRange(random) : ranges.get(random.nextInt(ranges.size()));
+            List<ByteBuffer> range =
+                    random.nextBoolean() ? anyRange(random) : ranges.get(random.nextInt(ranges.size()));
             byte[] key = range.getFirst().array();
             byte[] value = {(byte) step};
-            apply(switch (random.nextInt(8)) {
-                case 0 -> new Edit.Delete(key);
-                case 1 -> new Edit.DeleteRange(key, range.getLast().array());
-                case 2 -> new Edit.Note(key, value);
-                default -> new Edit.Put(key, value);
-            });
+            apply(
+                    switch (random.nextInt(8)) {
+                        case 0 -> new Edit.Delete(key);
+                        case 1 -> new Edit.DeleteRange(key, range.getLast().array());
+                        case 2 -> new Edit.Note(key, value);
+                        default -> new Edit.Put(key, value);
+                    });
             clock.addAndGet(Duration.ofMinutes(10).toMillis());
             Rows rows = ledger.rows();
             for (List<ByteBuffer> keys : ranges) {
-                derivations.forEach(it -> assertThat(rows.derive(it, keys)).isEqualTo(it.reader().apply(rows, keys)));
+                derivations.forEach(it ->
+                        assertThat(rows.derive(it, keys)).isEqualTo(it.reader().apply(rows, keys)));
             }
         }
     }
@@ -144,7 +156,8 @@ class RememberedReadsTest {
         }
         byte[] to = Arrays.copyOf(from, random.nextInt(1, from.length + 1));
         to[to.length - 1]++;
-        return List.of(ByteBuffer.wrap(from), ByteBuffer.wrap(random.nextInt(4) == 0 ? Arrays.copyOf(to, to.length + 1) : to));
+        return List.of(
+                ByteBuffer.wrap(from), ByteBuffer.wrap(random.nextInt(4) == 0 ? Arrays.copyOf(to, to.length + 1) : to));
     }
 
     private String derive(Ledger node, byte[] key) {

@@ -56,6 +56,11 @@ final class StoredBytes extends InputStream {
     }
 
     @Override
+    public int available() {
+        return ask(in::available);
+    }
+
+    @Override
     public void close() {
         ask(() -> {
             in.close();

@@ -399,7 +399,7 @@ public final class Warehouse {
 
     private byte[] fetchStart(String location, int length) {
         try (InputStream in = open(location)) {
-            return in.readNBytes(length);
+            return Content.readUpTo(in, length);
         } catch (IOException e) {
             throw new StorageException(location, e);
         }
@@ -449,7 +449,7 @@ public final class Warehouse {
                 throw new Refusal(
                         Problem.TOO_LARGE, "File " + location + " holds more than " + (MAX_FILE_BYTES >> 20) + " MB");
             }
-            pieces.add(in.readNBytes(Content.PIECE_BYTES));
+            pieces.add(Content.readUpTo(in, Content.PIECE_BYTES));
             Reservation.take(2L * pieces.getLast().length);
         } while (pieces.getLast().length == Content.PIECE_BYTES);
         byte[] whole = Content.of(pieces).bytes();

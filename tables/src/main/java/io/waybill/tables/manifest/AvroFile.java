@@ -52,7 +52,7 @@ public final class AvroFile {
     /** How much of a file is read before its size is known. */
     public static final int FETCHED_BYTES = 256 << 10;
 
-    private static final int MAX_UNPACKED_BYTES = 32 << 10;
+    static final int MAX_UNPACKED_BYTES = 32 << 10;
     /** A column's statistic takes four bytes in a file, and about seventy in a map. */
     static final int HEAP_BYTES_PER_BYTE = 16;
 
@@ -116,7 +116,7 @@ public final class AvroFile {
         }
     }
 
-    private record Block(long count, byte[] records) {}
+    record Block(long count, byte[] records) {}
 
     private AvroFile(String location, Supplier<InputStream> source, long storedBytes, @Nullable Unpacked unpacked) {
         this.location = location;
@@ -128,6 +128,24 @@ public final class AvroFile {
 
     public static AvroFile open(String location, byte[] file) {
         return new AvroFile(location, () -> new ByteArrayInputStream(file), file.length, unpackIfSmall(location, file));
+    }
+
+    /** A file that has just been written here. Its records need no unpacking if they were few enough to be one block. */
+    static AvroFile written(String location, byte[] file, Schema schema, @Nullable Block only) {
+        if (only == null) {
+            return open(location, file);
+        }
+        Reservation.take(only.records.length + (long) HEAP_BYTES_PER_RECORD);
+        return new AvroFile(
+                location,
+                () -> new ByteArrayInputStream(file),
+                file.length,
+                new Unpacked(schema, List.of(only), only.records.length));
+    }
+
+    /** The one parsed form that all files with this text share. */
+    static Schema schemaOf(byte[] text) {
+        return SCHEMAS.get(new String(text, UTF_8));
     }
 
     /** Reads the start of a file, which is usually all of it. A larger one is read from storage in each pass. */
@@ -175,7 +193,7 @@ public final class AvroFile {
         try (CountingInputStream file = new CountingInputStream(source.get())) {
             Map<String, byte[]> fields = new AvroStream(file, _ -> true).header();
             fields.put(DataFileConstants.SCHEMA, text);
-            byte[] header = AvroWriter.header(fields);
+            byte[] header = Content.of(AvroWriter.header(fields)).bytes();
             long replaced = file.getCount() - DataFileConstants.SYNC_SIZE;
             AvroFile changed = new AvroFile(
                     location,
@@ -348,7 +366,7 @@ public final class AvroFile {
             List<Block> blocks = new ArrayList<>(1);
             AtomicInteger bytes = new AtomicInteger();
             boolean small = in.forEachBlock((count, records) -> {
-                blocks.add(new Block(count, records.readNBytes(MAX_UNPACKED_BYTES + 1 - bytes.get())));
+                blocks.add(new Block(count, Content.readUpTo(records, MAX_UNPACKED_BYTES + 1 - bytes.get())));
                 return bytes.addAndGet(blocks.getLast().records.length) <= MAX_UNPACKED_BYTES;
             });
             Reservation.take(small ? bytes.get() + (long) HEAP_BYTES_PER_RECORD * blocks.size() : 0);
@@ -359,7 +377,7 @@ public final class AvroFile {
     }
 
     private static Schema schemaOf(AvroStream in) {
-        return SCHEMAS.get(new String(requireNonNull(in.header().get(DataFileConstants.SCHEMA)), UTF_8));
+        return schemaOf(requireNonNull(in.header().get(DataFileConstants.SCHEMA)));
     }
 
     /** Offers each non-null field of a record to the reader, under the name that the spec gives its id. */

@@ -12,15 +12,18 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.zip.Deflater;
 import java.util.zip.DeflaterOutputStream;
 import org.apache.avro.file.DataFileConstants;
+import org.apache.avro.io.BinaryData;
 import org.apache.avro.io.Encoder;
 import org.apache.avro.io.EncoderFactory;
 import org.apache.iceberg.util.JsonUtil;
+import org.jspecify.annotations.Nullable;
 
 /** Writes Avro's container format in memory. It compresses records as they come, so that they need not be kept. */
 final class AvroWriter<T> {
@@ -29,10 +32,16 @@ final class AvroWriter<T> {
 
     private static final byte[] SYNC = "waybill-avro-v01".getBytes(UTF_8);
 
+    /** Most files have one record, or a few short ones. */
+    private static final int BUFFER_BYTES = 512;
+
+    private static final EncoderFactory ENCODERS = new EncoderFactory().configureBufferSize(BUFFER_BYTES);
+
     private final AvroFile.RecordWriter<T> writer;
-    private final ByteArrayOutputStream block = new ByteArrayOutputStream(2048);
-    private final Encoder records = EncoderFactory.get().binaryEncoder(block, null);
+    private final ByteArrayOutputStream block = new ByteArrayOutputStream(BUFFER_BYTES);
+    private final Encoder records = ENCODERS.binaryEncoder(block, null);
     private final List<byte[]> sealed = new ArrayList<>();
+    private AvroFile.@Nullable Block onlyBlock;
     private int count;
     private boolean deflated;
 
@@ -76,54 +85,68 @@ final class AvroWriter<T> {
             fields.put(DataFileConstants.SCHEMA, schema);
             fields.put(DataFileConstants.CODEC, codec.getBytes(UTF_8));
             metadata.forEach((name, value) -> fields.put(name, value.getBytes(UTF_8)));
-            sealed.addAll(0, List.of(header(fields), SYNC));
-            return Content.of(sealed).bytes();
+            List<byte[]> pieces = header(fields);
+            pieces.add(SYNC);
+            pieces.addAll(sealed);
+            return Content.of(pieces).bytes();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
-    /** A file's start, up to its first sync marker. */
-    static byte[] header(Map<String, byte[]> fields) throws IOException {
-        // A manifest's header holds the table's whole schema.
-        int headerBytes =
-                fields.values().stream().mapToInt(value -> value.length).sum() + 256;
-        Reservation.take(2L * headerBytes);
-        ByteArrayOutputStream header = new ByteArrayOutputStream(headerBytes);
-        Encoder out = EncoderFactory.get().directBinaryEncoder(header, null);
-        out.writeFixed(DataFileConstants.MAGIC);
-        out.writeLong(fields.size());
-        for (Map.Entry<String, byte[]> field : fields.entrySet()) {
-            out.writeString(field.getKey());
-            out.writeBytes(field.getValue());
-        }
-        out.writeLong(0);
-        return header.toByteArray();
+    /** The records of a finished file, if they are one small block. */
+    AvroFile.@Nullable Block onlyBlock() {
+        return onlyBlock;
+    }
+
+    /** A file's start, up to its first sync marker. It is in pieces, since a manifest's holds the table's whole schema. */
+    static List<byte[]> header(Map<String, byte[]> fields) {
+        List<byte[]> pieces = new ArrayList<>(4 * fields.size() + 8);
+        pieces.add(DataFileConstants.MAGIC);
+        pieces.add(number(fields.size()));
+        fields.forEach((name, value) -> {
+            Reservation.take(2L * value.length);
+            addSized(pieces, name.getBytes(UTF_8));
+            addSized(pieces, value);
+        });
+        pieces.add(number(0));
+        return pieces;
+    }
+
+    private static void addSized(List<byte[]> pieces, byte[] bytes) {
+        pieces.add(number(bytes.length));
+        pieces.add(bytes);
+    }
+
+    private static byte[] number(int value) {
+        byte[] encoded = new byte[5];
+        return Arrays.copyOf(encoded, BinaryData.encodeInt(value, encoded, 0));
     }
 
     private void seal() throws IOException {
         records.flush();
-        deflated |= block.size() >= MIN_DEFLATED_BYTES;
-        byte[] stored = deflated ? deflate() : block.toByteArray();
-        ByteArrayOutputStream framed = new ByteArrayOutputStream(stored.length + 32);
-        Encoder out = EncoderFactory.get().directBinaryEncoder(framed, null);
-        out.writeLong(count);
-        out.writeBytes(stored);
-        out.writeFixed(SYNC);
-        sealed.add(framed.toByteArray());
-        Reservation.take(2L * framed.size());
+        byte[] plain = block.toByteArray();
+        deflated |= plain.length >= MIN_DEFLATED_BYTES;
+        byte[] stored = deflated ? deflate(plain) : plain;
+        onlyBlock = sealed.isEmpty() && plain.length <= AvroFile.MAX_UNPACKED_BYTES
+                ? new AvroFile.Block(count, plain)
+                : null;
+        sealed.add(number(count));
+        addSized(sealed, stored);
+        sealed.add(SYNC);
+        Reservation.take(2L * stored.length);
         block.reset();
         count = 0;
     }
 
-    private byte[] deflate() throws IOException {
-        if (block.size() <= QuickDeflater.MAX_BYTES) {
-            return QuickDeflater.deflateWhole(block.toByteArray());
+    private static byte[] deflate(byte[] plain) throws IOException {
+        if (plain.length <= QuickDeflater.MAX_BYTES) {
+            return QuickDeflater.deflateWhole(plain);
         }
-        ByteArrayOutputStream stored = new ByteArrayOutputStream(block.size() / 2);
+        ByteArrayOutputStream stored = new ByteArrayOutputStream(plain.length / 2);
         try (Deflater deflater = new Deflater(Deflater.BEST_SPEED, true);
                 OutputStream out = new DeflaterOutputStream(stored, deflater, 8192)) {
-            block.writeTo(out);
+            out.write(plain);
         }
         return stored.toByteArray();
     }

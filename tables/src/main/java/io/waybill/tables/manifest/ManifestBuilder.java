@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import org.apache.avro.Schema;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.GenericPartitionFieldSummary;
 import org.apache.iceberg.ManifestContent;
@@ -140,7 +141,9 @@ public final class ManifestBuilder {
                 summarize(),
                 null,
                 null);
-        return new NewManifest(manifest, bytes);
+        Schema schema = format.writtenSchema();
+        AvroFile.Block only = out.onlyBlock();
+        return new NewManifest(manifest, bytes, () -> AvroFile.written(manifest.path(), bytes, schema, only));
     }
 
     private void append(Row row) {

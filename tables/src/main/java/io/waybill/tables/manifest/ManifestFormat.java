@@ -73,6 +73,7 @@ final class ManifestFormat {
     private final int formatVersion;
     private final List<NestedField> partitionFields;
     private final byte[] schemaText;
+    private final Schema writtenSchema;
     private final DatumWriter<StructLike> writer;
     private final GenericRecord entryTemplate;
     private final GenericRecord fileTemplate;
@@ -87,6 +88,7 @@ final class ManifestFormat {
         this.partitionFields = spec.partitionType().fields();
         this.schemaText = AvroWriter.withoutDescriptions(forEveryReader(
                 requireNonNull(emptyManifestsHeader(formatVersion, spec).get(DataFileConstants.SCHEMA))));
+        this.writtenSchema = AvroFile.schemaOf(schemaText);
         Schema schema = new Schema.Parser().parse(new String(schemaText, UTF_8));
         StructType entryType = AvroSchemaUtil.convert(schema).asStructType();
         this.writer = InternalWriter.create(schema);
@@ -120,6 +122,11 @@ final class ManifestFormat {
 
     PartitionData newPartition() {
         return partitionTemplate.copy();
+    }
+
+    /** Its {@link #schemaText} as a reader of the file would parse it. */
+    Schema writtenSchema() {
+        return writtenSchema;
     }
 
     byte[] schemaText() {

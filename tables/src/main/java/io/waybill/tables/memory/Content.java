@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
 import java.io.UncheckedIOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 
@@ -41,6 +42,22 @@ public interface Content {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** As {@link InputStream#readNBytes(int)}, which takes 16 KB for the shortest stream. */
+    static byte[] readUpTo(InputStream in, int most) throws IOException {
+        byte[] buffer = new byte[Math.min(most, Math.max(in.available(), 2))];
+        int count = in.readNBytes(buffer, 0, buffer.length);
+        while (count == buffer.length && count < most) {
+            int next = in.read();
+            if (next < 0) {
+                break;
+            }
+            buffer = Arrays.copyOf(buffer, (int) Math.min(most, Math.max(4L * count, 1024)));
+            buffer[count++] = (byte) next;
+            count += in.readNBytes(buffer, count, buffer.length - count);
+        }
+        return count == buffer.length ? buffer : Arrays.copyOf(buffer, count);
     }
 
     static Content of(byte[] bytes) {

@@ -115,7 +115,7 @@ public final class Draft {
         this.stamp = stamp;
         this.nowMillis = nowMillis;
         this.rows = rows;
-        
+
         this.lists = new DraftLists(tableId, version, table, rows);
         this.definedAt = base.definedAt();
         this.lastSequenceNumber = base.lastSequenceNumber();
@@ -126,7 +126,7 @@ public final class Draft {
         this.baseDefinition = table == null ? null : table.definition();
         this.baseRefs = table == null ? Map.of() : table.refs();
         this.refs = new Refs(baseRefs);
-this.lineage = new Lineage(tableId, rows, refs, table == null ? RecentSnapshots.NONE : table.recent());
+        this.lineage = new Lineage(tableId, rows, refs, table == null ? RecentSnapshots.NONE : table.recent());
         this.window =
                 new DraftWindow(this, table == null ? null : table.excerpt().get());
         this.definition = baseDefinition;
@@ -396,8 +396,8 @@ this.lineage = new Lineage(tableId, rows, refs, table == null ? RecentSnapshots.
         }
         Invariant.check(!added.containsKey(snapshot.id()), "Snapshot %d must be added only once", snapshot.id());
         byte[] json = snapshot.json();
-long ordinal = lists.add(ListKind.SNAPSHOTS, snapshot.id(), json);
- lineage.add(snapshot, json.length, ordinal, stamp, ++snapshotsAdded, source, liveFiles, blind, principal);
+        long ordinal = lists.add(ListKind.SNAPSHOTS, snapshot.id(), json);
+        lineage.add(snapshot, json.length, ordinal, stamp, ++snapshotsAdded, source, liveFiles, blind, principal);
         raiseCounters(
                 snapshot.sequenceNumber(),
                 counter(requireNonNullElse(snapshot.firstRowId(), 0L))
@@ -603,7 +603,9 @@ long ordinal = lists.add(ListKind.SNAPSHOTS, snapshot.id(), json);
                 tableId,
                 head,
                 definition(),
-                refs, lineage.recent(), lists.finish(),
+                refs,
+                lineage.recent(),
+                lists.finish(),
                 new AtomicReference<>(rule == null ? null : window.known()));
         if (adoptedFile == null && newFile != null) {
             uploads.putShared(newFile, () -> MetadataJson.file(table));

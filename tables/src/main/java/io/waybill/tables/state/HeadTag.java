@@ -58,7 +58,8 @@ public final class HeadTag {
                 table.head(),
                 table.definition(),
                 refs,
-                table.recent(), table.lists(),
+                table.recent(),
+                table.lists(),
                 head != null
                         ? table.excerpt()
                         : new AtomicReference<>(table.excerpt().get()));

@@ -1,6 +1,4 @@
 package io.waybill.tables.state;
-import org.apache.iceberg.SnapshotRef;
-import java.util.Map;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
@@ -9,7 +7,9 @@ import io.waybill.ledger.Packer;
 import io.waybill.ledger.Unpacker;
 import io.waybill.tables.Receipt;
 import io.waybill.tables.Refusal;
+import java.util.Map;
 import org.apache.iceberg.DataOperations;
+import org.apache.iceberg.SnapshotRef;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -112,7 +112,8 @@ public final class Lineage {
                 in.hasMore() ? in.number() : 0,
                 in.hasMore() ? in.number() : serial,
                 in.hasMore() ? in.number() : serial,
-                in.hasMore() ? in.text() : "", retained);
+                in.hasMore() ? in.text() : "",
+                retained);
     }
 
     public @Nullable Long headOf(String ref) {
@@ -182,7 +183,9 @@ public final class Lineage {
     }
 
     void add(
-            SnapshotInfo snapshot, int jsonBytes, long ordinal,
+            SnapshotInfo snapshot,
+            int jsonBytes,
+            long ordinal,
             long stamp,
             long serial,
             long source,
@@ -219,7 +222,7 @@ public final class Lineage {
     /** Returns whether the table had the snapshot. */
     boolean expire(long snapshotId, RefHeads refs) {
         recent = recent.minus(snapshotId);
-if (rows.turnIntoNote(key(snapshotId)) == null) {
+        if (rows.turnIntoNote(key(snapshotId)) == null) {
             return false;
         }
         Origin.expire(this, snapshotId).runs().forEach(run -> new Runs(this).expire(run, refs));

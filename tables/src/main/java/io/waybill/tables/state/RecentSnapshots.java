@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
  * They come from the drafts that made the version and never from rows, so they cannot be out of step with it. A version that
  * was read from rows has none.
  */
-public record RecentSnapshots(@Nullable Recent newest, @Nullable Recent before) {
+public record RecentSnapshots(
+        @Nullable Recent newest, @Nullable Recent before) {
     static final RecentSnapshots NONE = new RecentSnapshots(null, null);
 
     private static final int MAX_JSON_BYTES = 8 << 10;

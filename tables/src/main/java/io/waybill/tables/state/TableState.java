@@ -31,7 +31,9 @@ public record TableState(
         long id,
         Head head,
         Definition definition,
-        Map<String, SnapshotRef> refs, RecentSnapshots recent, Map<ListKind, HistoryList> lists,
+        Map<String, SnapshotRef> refs,
+        RecentSnapshots recent,
+        Map<ListKind, HistoryList> lists,
         AtomicReference<@Nullable Excerpt> excerpt) {
     /** A guess, until an entry is read. */
     private static final long BYTES_PER_UNREAD_ENTRY = 120;
@@ -67,7 +69,9 @@ public record TableState(
 
     /** Only to be rendered in a reply. */
     public TableState showing(ShownProperties shown) {
-        return shown.isEmpty() ? this : new TableState(id, head, definition.showing(shown), refs, recent, lists, excerpt);
+        return shown.isEmpty()
+                ? this
+                : new TableState(id, head, definition.showing(shown), refs, recent, lists, excerpt);
     }
 
     /** Brings all of its history into memory, or throws {@link Superseded}. Refuses if no metadata file can hold it. */
@@ -147,7 +151,8 @@ public record TableState(
         return definition.weight()
                 + (last == null ? 0 : last.weight())
                 + BYTES_PER_UNREAD_ENTRY * unread
-                + 200L * refs.size() + recent.weight()
+                + 200L * refs.size()
+                + recent.weight()
                 + lists.values().stream().mapToLong(HistoryList::weight).sum();
     }
 
