@@ -189,6 +189,7 @@ Each page records one decision: the problem, the options with their numbers, and
 
 - [Following the manual on an installed package](following-the-manual.md)
 - [A check from outside](outside-check.md)
+- [An outside check of epochs and upgrades](outside-check-of-epochs.md)
 - [An outside check of hot tables](outside-check-of-hot-tables.md)
 - [An outside check of vended keys and the archive](outside-check-of-keys-and-archive.md)
 - [An outside check of managed tables](outside-check-of-managed-tables.md)

@@ -39,7 +39,7 @@ It assumes that a listing shows every write that has returned, and that clocks m
 
 1. **No two winners share a number.** Each writes before it lists, so of two claimants at least one sees the other. With equal numbers, that one gives up.
 2. **A winner ends every lower winner.** If the lower had not been in the higher's listing, it would have written later, seen the higher, and given up.
-3. **A winner ends every cluster that claimed nothing,** since those have background marks. The archive's own cluster is ended even without.
+3. **A winner ends every cluster that claimed nothing,** since those have background marks. So is each that the restored rows or the archive name, [even if its marks are out of reach](bugs/restore-without-the-first-location.md), though step 5 does not cover that one.
 4. **An end stays.** Claims and ends are only ever created, and only their names count. So late and repeated writes change nothing.
 5. **An ended cluster is silent before the winner speaks.** A node serves only within 30 s of asking storage, by both of its clocks. The winner waits that long after its last write.
 6. **The winner knows what it lacks.** Only after the wait does it read the early keys, and date the bound before which unknown keys get 422. So a key that an old cluster decided is known or refused.
