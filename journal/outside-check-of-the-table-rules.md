@@ -51,6 +51,14 @@ Every existing test that those fixes changed was read. None hides a failure. The
 - `ForgottenGuardsTest.anAppendWithoutAKeyIsRefusedThoughItsFileHasBeenDeleted` and `MisjudgedRerunsTest.aKeylessAppendThatIsResentADayLaterBringsNoDeletedRowsBack` now pass on the refusal of every keyless append.
 - `DeleteReachTest.aSpecChangesFreelyUnderDeletesThatReachEverySpec` was new, and required find 2. It went with the fix.
 
+The differential test's reference lost its record of intact specs together with the catalog. It refuses what the catalog now must, and still compares every answer.
+
+[Two changes to the simulation](bugs/simulation-outlasts-the-file-guard.md) were read too, and their seeds not replayed:
+
+- The planner did ask for more than the file guard's promised day, and no check changed. Its new filter is a little wide, since it also spares a file whose rewrite was planned and never landed.
+  It goes by when the append is planned, so one that arrives just after the day could still fail a seed.
+- The checker now judges a 422 by whether the table was checked at each position. That is right, and as strict.
+
 ## Seen and left
 
 - Trino's `remove_orphan_files` ignores `gc.enabled`. Run on a copy, it deleted the original's newer files. No request comes first, and the manual forbids it in a shared location.
