@@ -47,8 +47,9 @@ class BenchTest {
                 "[1, 3]",
                 "/tables/<b>",
                 "{\"count\": 1, \"columns\": [1, 1], \"snapshots\": [0, 0]}",
-                "/groups/1/tables",
-                "[\"few\", \"<b>\"]",
+                "/tables/three", "{\"count\": 4, \"columns\": [9, 12], \"snapshots\": [2, 3], \"format\": 3, \"nested\": true}",
+"/groups/0/tables", "[\"few\", \"three\"]", "/groups/0/mix/upsert", "1", "/groups/1/mix/upsert", "1", "/groups/1/files", "3", "/groups/1/statistics", "true",
+"/groups/1/tables", "[\"few\", \"<b>\", \"three\"]",
                 "/faults",
                 "[{\"at_s\": 3, \"for_s\": 1, \"action\": \"kill\", \"target\": \"leader\"}]");
         Path page = folder.resolve("report.html");

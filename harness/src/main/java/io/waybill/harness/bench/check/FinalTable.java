@@ -1,5 +1,7 @@
 package io.waybill.harness.bench.check;
 
+import org.apache.iceberg.DataFile;
+import java.util.Map;
 import com.google.common.collect.ImmutableMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Streams;
@@ -26,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * @param snapshots how many it retains, on the chain or off it
  * @param live its data and delete files, each as often as it is listed
  * @param missing the files that it names and storage does not have
+ * @param oldestData the lowest data sequence number among the live data files of each partition
+ * @param vectors whether its deletes of rows are deletion vectors, of which a file has one at most
  */
 record FinalTable(
         List<Link> chain,
@@ -33,14 +37,15 @@ record FinalTable(
         long lastSequence,
         Multiset<Long> live,
         Set<String> columns,
-        List<String> missing) {
+        List<String> missing, Map<Integer, Long> oldestData, boolean vectors) {
     record Link(long snapshotId, long sequence) {}
 
     /** @param loaded the table with all of its history */
     static FinalTable read(BaseTable loaded) {
         TableMetadata table = loaded.operations().current();
         LiveFiles files = new LiveFiles(loaded, table.currentSnapshot());
-        List<String> live = Stream.concat(files.data(Expressions.alwaysTrue()).stream(), files.deletes().stream())
+        List<DataFile> data = files.data(Expressions.alwaysTrue());
+List<String> live = Stream.concat(data.stream(), files.deletes(Expressions.alwaysTrue()).stream())
                 .map(ContentFile::location)
                 .toList();
         Stream<String> named = Stream.of(
@@ -57,8 +62,7 @@ record FinalTable(
                 named.distinct()
                         .gather(Gatherers.mapConcurrent(
                                 16, path -> loaded.io().newInputFile(path).exists() ? "" : path))
-                        .filter(path -> !path.isEmpty())
-                        .toList());
+                        .filter(path -> !path.isEmpty()).toList(), data.stream().collect(Collectors.toMap(file -> file.partition().get(0, Integer.class), DataFile::dataSequenceNumber, Math::min)), table.formatVersion() >= 3);
     }
 
     /** Whether a table with a window shows the newest part of this history. */

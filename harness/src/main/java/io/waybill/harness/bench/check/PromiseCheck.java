@@ -76,7 +76,7 @@ public final class PromiseCheck {
         ListMultimap<Integer, Deed> deeds = ArrayListMultimap.create();
         folder.forEachEvent((event, shard) -> event.effects().stream()
                 .filter(effect -> effect.table() % passes == pass)
-                .forEach(effect -> deeds.put(effect.table(), new Deed(event, effect, shard))));
+                .forEach(effect -> deeds.put(effect.table(), new Deed(event, effect, shard, groups.get(event.group()).output().filesOf(event.operation())))));
         List<Client> readers = IntStream.range(0, 6)
                 .mapToObj(reader -> Clients.standIn(clients.session(reader), layout, io))
                 .toList();

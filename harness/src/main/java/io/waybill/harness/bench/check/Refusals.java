@@ -72,7 +72,7 @@ final class Refusals {
         return other.operation().addsSnapshot()
                 && (sequence == 0 || sequence > refused.effect().plannedAt())
                 && other.effect().partition() == refused.effect().partition()
-                && TableCheck.invalidates(other, refused)
+                && table.invalidates(other, refused)
                 && table.landed(other).orElse(true);
     }
 

@@ -1,5 +1,7 @@
 package io.waybill.harness.bench.check;
 
+import java.util.stream.LongStream;
+import java.util.stream.IntStream;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import io.waybill.harness.bench.check.FinalTable.Link;
@@ -21,18 +23,23 @@ import java.util.function.BiConsumer;
 
 /**
  * Holds one final table against what the workers were told about it. Snapshots expire and files are rewritten, so the
- * test of whether a change landed is its file: that must be live exactly once, unless a later change removed it.
+ * test of whether a change landed is its files: each must be live exactly once, unless a later change removed it.
  */
 final class TableCheck {
-    /** One operation's part in this table's history. */
-    record Deed(Event event, Effect effect, int shard) {
+    /** One operation's part in this table's history, and how many data files it adds. */
+ record Deed(Event event, Effect effect, int shard, int dataFiles) {
         Operation operation() {
             return event.operation();
         }
 
-        boolean removesFiles() {
-            return operation() == Operation.OVERWRITE || operation() == Operation.COMPACTION;
-        }
+        /** Its data files, or else its delete file. */
+ LongStream added() {
+ return IntStream.range(0, Math.max(1, dataFiles)).mapToLong(index -> Layout.file(event.id(), index));
+ }
+
+ List<Long> removed() {
+ return effect.files().stream().skip(operation() == Operation.DELETE ? 1 : 0).toList();
+ }
 
         @Override
         public String toString() {
@@ -56,8 +63,8 @@ final class TableCheck {
         table.chain().forEach(link -> retained.put(link.snapshotId(), link.sequence()));
         for (Deed deed : commits) {
             chosen.addAll(deed.effect().files());
-            if (deed.removesFiles() && deed.event().mayHaveLanded()) {
-                deed.effect().files().forEach(file -> removers.put(file, deed));
+            if (deed.event().mayHaveLanded()) {
+ deed.removed().forEach(file -> removers.put(file, deed));
             }
         }
     }
@@ -89,12 +96,13 @@ final class TableCheck {
         if (deed.operation() == Operation.SCHEMA_CHANGE) {
             return Optional.of(table.columns().contains(Layout.columnOf(id)));
         }
-        if (table.live().contains(id) || (chosen.contains(id) && !isLost(id))) {
+        if (deed.added().anyMatch(file -> table.live().contains(file) || (chosen.contains(file) && !isLost(file)))
+ || (deed.operation() == Operation.UPSERT && table.live().contains(equalityDeletes(deed)))) {
             return Optional.of(true);
         }
         // A delete file may be dropped once its data file has gone.
         boolean moot = deed.operation() == Operation.DELETE
-                && !table.live().containsAll(deed.effect().files());
+                && !table.live().contains(deed.effect().files().getFirst());
         return moot || deed.operation() == Operation.EXPIRE ? Optional.empty() : Optional.of(false);
     }
 
@@ -129,18 +137,34 @@ final class TableCheck {
         if (!event.mayHaveLanded() && landed.orElse(false)) {
             report.accept(Breach.APPLIED_THOUGH_REFUSED, deed + " is in the table");
         }
-        if (Set.copyOf(deed.effect().files()).size() < deed.effect().files().size()) {
+        if (landed.orElse(false) && deed.dataFiles() > 0) {
+checkWhole(deed);
+}
+if (Set.copyOf(deed.effect().files()).size() < deed.effect().files().size()) {
             report.accept(Breach.APPLIED_TWICE, deed + " found a file listed twice");
         }
-        if (event.done() && deed.removesFiles()) {
-            deed.effect().files().stream()
+        if (event.done()) {
+ deed.removed().stream()
                     .filter(table.live()::contains)
                     .forEach(file -> report.accept(
                             Breach.APPLIED_TWICE, "file " + file + " is live after " + deed + " removed it"));
         }
     }
 
-    /** The sequence of the change's snapshot, or 0 if neither its worker nor the table tells. */
+    private void checkWhole(Deed deed) {
+ deed.added().filter(this::isLost).findFirst().ifPresent(file -> report.accept(Breach.LOST, deed + " landed without file " + file));
+ // Equality deletes may be dropped once no older data is left for them to apply to.
+ if (deed.operation() == Operation.UPSERT && !table.live().contains(equalityDeletes(deed))
+ && table.oldestData().getOrDefault(deed.effect().partition(), Long.MAX_VALUE) < sequenceOf(deed)) {
+ report.accept(Breach.LOST, "the equality deletes of " + deed + " are gone");
+ }
+ }
+
+ private static long equalityDeletes(Deed upsert) {
+ return Layout.file(upsert.event().id(), upsert.dataFiles());
+ }
+
+ /** The sequence of the change's snapshot, or 0 if neither its worker nor the table tells. */
     long sequenceOf(Deed deed) {
         return deed.effect().sequence() > 0
                 ? deed.effect().sequence()
@@ -186,12 +210,12 @@ final class TableCheck {
                 .ifPresent(other -> report.accept(Breach.APPLIED_THOUGH_INVALID, deed + " landed after " + other));
     }
 
-    static boolean invalidates(Deed earlier, Deed later) {
+    boolean invalidates(Deed earlier, Deed later) {
         boolean sameFile =
                 earlier.effect().files().stream().anyMatch(later.effect().files()::contains);
         return switch (later.operation()) {
             case OVERWRITE -> sameFile || earlier.effect().files().isEmpty();
-            case DELETE -> sameFile && earlier.removesFiles();
+            case DELETE -> sameFile && (earlier.operation() != Operation.DELETE || table.vectors());
             default -> sameFile;
         };
     }

@@ -19,7 +19,7 @@ public interface Client extends AutoCloseable {
         HISTORY
     }
 
-    record NewFile(Witness witness, DataFile file) {}
+    record NewFiles(Witness witness, List<DataFile> files) {}
 
     /** Loads a table, and returns its last sequence number. */
     long load(int table);
@@ -27,12 +27,21 @@ public interface Client extends AutoCloseable {
     /** Gets hold of a table in order to change it. */
     Table open(Witness witness, Need need);
 
-    /** Appends one file. */
-    default void append(Witness witness, DataFile file) {
+    static AppendFiles appending(Table table, List<DataFile> files) {
+ AppendFiles append = table.newAppend();
+ files.forEach(append::appendFile);
+ return append;
+ }
+
+ default void append(Witness witness, List<DataFile> files) {
         commit(
                 witness,
                 open(witness, Need.RECENT),
-                table -> witness.labelled(table.newAppend()).appendFile(file).commit());
+                table -> {
+AppendFiles append = witness.labelled(appending(table, files));
+tune(append);
+append.commit();
+});
     }
 
     /** Has {@code change} make one commit to an opened table. */
@@ -40,13 +49,13 @@ public interface Client extends AutoCloseable {
         change.accept(table);
     }
 
-    /** Appends a file to each of several tables, in one transaction. */
-    void appendAll(List<NewFile> files);
+    /** Appends files to each of several tables, in one transaction. */
+    void appendAll(List<NewFiles> files);
 
     /** Has Iceberg's library build one table's part of a transaction. */
-    default TableCommit stage(TableIdentifier name, Table table, NewFile added) {
+    default TableCommit stage(TableIdentifier name, Table table, NewFiles added) {
         BaseTransaction staged = (BaseTransaction) table.newTransaction();
-        AppendFiles append = added.witness().labelled(staged.newAppend()).appendFile(added.file());
+        AppendFiles append = added.witness().labelled(appending(staged.table(), added.files()));
         tune(append);
         append.commit();
         return TableCommit.create(name, staged.startMetadata(), staged.currentMetadata());

@@ -29,24 +29,20 @@ public record LiveFiles(Table table, @Nullable Snapshot snapshot) {
     }
 
     public List<DataFile> data(Expression filter) {
-        if (snapshot == null) {
-            return List.of();
-        }
-        ManifestEvaluator mayMatch = ManifestEvaluator.forPartitionFilter(filter, table.spec(), true);
-        return read(
-                snapshot.dataManifests(table.io()).stream()
-                        .filter(mayMatch::eval)
-                        .toList(),
-                manifest ->
-                        ManifestFiles.read(manifest, table.io(), table.specs()).filterPartitions(filter));
+        return snapshot == null ? List.of() : read(
+                matching(snapshot.dataManifests(table.io()), filter),
+                manifest -> ManifestFiles.read(manifest, table.io(), table.specs()).filterPartitions(filter));
     }
 
-    public List<DeleteFile> deletes() {
-        return snapshot == null
-                ? List.of()
-                : read(
-                        snapshot.deleteManifests(table.io()),
-                        manifest -> ManifestFiles.readDeleteManifest(manifest, table.io(), table.specs()));
+    public List<DeleteFile> deletes(Expression filter) {
+        return snapshot == null ? List.of() : read(
+                matching(snapshot.deleteManifests(table.io()), filter),
+                manifest -> ManifestFiles.readDeleteManifest(manifest, table.io(), table.specs()).filterPartitions(filter));
+    }
+
+    private List<ManifestFile> matching(List<ManifestFile> manifests, Expression filter) {
+        ManifestEvaluator mayMatch = ManifestEvaluator.forPartitionFilter(filter, table.spec(), true);
+        return manifests.stream().filter(mayMatch::eval).toList();
     }
 
     private static <F extends ContentFile<F>> List<F> read(

@@ -65,11 +65,11 @@ final class NativeClient implements Client {
 
     /** Takes no load, if the worker holds the table. */
     @Override
-    public void append(Witness witness, DataFile file) {
+    public void append(Witness witness, List<DataFile> files) {
         commit(
                 witness,
                 held(witness.table(), false),
-                table -> table.newAppend().appendFile(file).commit());
+                table -> Client.appending(table, files).commit());
     }
 
     @Override
@@ -86,10 +86,10 @@ final class NativeClient implements Client {
     }
 
     @Override
-    public void appendAll(List<NewFile> files) {
+    public void appendAll(List<NewFiles> files) {
         files.forEach(it -> it.witness().begin());
         List<AppendFiles> appends = files.stream()
-                .map(it -> held(it.witness().table(), false).newAppend().appendFile(it.file()))
+                .map(it -> Client.appending(held(it.witness().table(), false), it.files()))
                 .toList();
         life.catalog().commitAppends(files.getFirst().witness().commit(), appends);
     }

@@ -56,7 +56,7 @@ final class RealStock implements Client {
     }
 
     @Override
-    public void appendAll(List<NewFile> files) {
+    public void appendAll(List<NewFiles> files) {
         catalog.commitTransaction(files.stream()
                 .map(it -> stage(layout.name(it.witness().table()), open(it.witness(), Need.RECENT), it))
                 .toList());

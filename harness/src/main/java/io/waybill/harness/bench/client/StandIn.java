@@ -79,8 +79,13 @@ final class StandIn implements Client {
     }
 
     @Override
-    public void append(Witness witness, DataFile file) {
-        int table = witness.table();
+    public void append(Witness witness, List<DataFile> files) {
+ int table = witness.table();
+ if (!isPlain(table, files)) {
+ Client.super.append(witness, files);
+ return;
+ }
+ DataFile file = files.getFirst();
         witness.load(() -> loadIfChanged(table), Loaded::lastSequence);
         TableReply base = new PlainAppend(this, layout, io, witness, file).run();
         if (base != null) {
@@ -92,7 +97,11 @@ final class StandIn implements Client {
         }
     }
 
-    private Table witnessed(Witness witness, long since, TableReply loaded, boolean refreshed) {
+    private boolean isPlain(int table, List<DataFile> files) {
+ return files.size() == 1 && files.getFirst().valueCounts() == null && !layout.isFormatThree(table);
+ }
+
+ private Table witnessed(Witness witness, long since, TableReply loaded, boolean refreshed) {
         StandInTable plain = new StandInTable(this, witness.table(), layout, io, since, loaded);
         WitnessedTable witnessed = new WitnessedTable(plain, witness, plain::lastSequence, refreshed, true);
 
@@ -101,17 +110,17 @@ final class StandIn implements Client {
     }
 
     @Override
-    public void appendAll(List<NewFile> files) {
+    public void appendAll(List<NewFiles> files) {
         post(
                 session.paths().commitTransaction(),
                 files.stream().map(this::stage).collect(joining(",", "{\"table-changes\":[", "]}")));
     }
 
-    private String stage(NewFile added) {
+    private String stage(NewFiles added) {
         Witness witness = added.witness();
         witness.load(() -> loadIfChanged(witness.table()), Loaded::lastSequence);
         TableReply base = witness.load(() -> refresh(witness.table()), TableReply::lastSequence);
-        String plain = new PlainAppend(this, layout, io, witness, added.file()).stage(base);
+        String plain = isPlain(witness.table(), added.files()) ? new PlainAppend(this, layout, io, witness, added.files().getFirst()).stage(base) : null;
         if (plain != null) {
             return plain;
         }

@@ -88,7 +88,10 @@ public final class Tables {
         ids[0] = first.snapshotId();
         head.remove(List.of("snapshots", "snapshot-log"));
         head.put("last-sequence-number", count).put("current-snapshot-id", ids[count - 1]);
-        head.putObject("refs")
+        if (layout.isFormatThree(table)) {
+ head.put("next-row-id", first.addedRows());
+ }
+ head.putObject("refs")
                 .putObject("main")
                 .put("snapshot-id", ids[count - 1])
                 .put("type", "branch");
@@ -108,6 +111,9 @@ public final class Tables {
                     .put("snapshot-id", ids[i])
                     .put("timestamp-ms", timeOf(i, ids)));
             snapshot.put("parent-snapshot-id", ids[i]);
+ if (first.addedRows() != null) {
+ snapshot.put("first-row-id", first.addedRows()).put("added-rows", 0);
+ }
         }
         json.writeEndArray();
         json.writeArrayFieldStart("snapshot-log");

@@ -1,5 +1,13 @@
 package io.waybill.harness.bench.worker;
 
+import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.RowDelta;
+import org.apache.iceberg.DeleteFile;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import io.waybill.harness.bench.workload.Group.Output;
+import io.waybill.harness.bench.client.Client;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -28,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param base the snapshot from which it chose its files
  * @param files those it removes, or the one that its delete file points at
+ * @param vectors that file's deletion vector, which its own replaces
  */
 record Change(
         Layout layout,
@@ -36,11 +45,16 @@ record Change(
         int table,
         int partition,
         @Nullable Snapshot base,
-        List<DataFile> files) {
+        List<DataFile> files, List<DeleteFile> vectors) {
     private static final int MOST_FILES_COMPACTED = 50;
+private static final int PARALLEL_WRITES = 32;
+
+record Written(List<DataFile> data, List<DeleteFile> deletes) {
+static final Written NOTHING = new Written(List.of(), List.of());
+}
 
     Change(Layout layout, long id, Operation operation, int table, int partition) {
-        this(layout, id, operation, table, partition, null, List.of());
+        this(layout, id, operation, table, partition, null, List.of(), List.of());
     }
 
     boolean needsPlan() {
@@ -70,10 +84,12 @@ record Change(
             case COMPACTION -> List.copyOf(live.subList(0, Math.min(live.size(), MOST_FILES_COMPACTED)));
             default -> live;
         };
-        return new Change(layout, id, operation, table, partition, head, chosen);
+        List<DeleteFile> replaced = operation == Operation.DELETE && layout.isFormatThree(table)
+ ? new LiveFiles(loaded, head).deletes(LiveFiles.partition(partition)).stream().filter(file -> chosen.getFirst().location().equals(file.referencedDataFile())).toList() : List.of();
+ return new Change(layout, id, operation, table, partition, head, chosen, replaced);
     }
 
-    void commitTo(Table target, Consumer<SnapshotUpdate<?>> tune) {
+    void commitTo(Table target, Written written, Consumer<SnapshotUpdate<?>> tune) {
         switch (operation) {
             case SCHEMA_CHANGE ->
                 target.updateSchema()
@@ -86,7 +102,7 @@ record Change(
                         .cleanupLevel(CleanupLevel.NONE)
                         .commit();
             default -> {
-                SnapshotUpdate<?> update = snapshotUpdate(target);
+                SnapshotUpdate<?> update = snapshotUpdate(target, written);
                 tune.accept(update);
                 update.commit();
             }
@@ -101,44 +117,80 @@ record Change(
                 witness.snapshotId(),
                 witness.sequence(),
                 witness.reached(),
-                files.stream().map(file -> Layout.fileOf(file.location())).toList(),
+                Stream.concat(files.stream(), vectors.stream()).map(file -> Layout.fileOf(file.location())).toList(),
                 strictBases);
     }
 
-    DataFile newFile() {
+    /** Writes the files that it adds. */
+    Written write(FileIO io, Output output) {
+        List<Long> numbers = IntStream.range(0, output.filesOf(operation)).mapToObj(index -> Layout.file(id, index)).toList();
+        if (numbers.size() == 1) {
+            layout.write(io, table, id);
+        } else {
+            numbers.stream().gather(Gatherers.mapConcurrent(PARALLEL_WRITES, file -> {
+                layout.write(io, table, file);
+                return file;
+            })).forEach(_ -> {});
+        }
         long rows = operation == Operation.COMPACTION
                 ? files.stream().mapToLong(DataFile::recordCount).sum()
                 : Layout.ROWS_PER_FILE;
-        return layout.dataFile(table, id, partition, rows);
+        return new Written(
+                numbers.stream().map(file -> layout.dataFile(table, file, partition, rows, output.statistics())).toList(),
+                writeDeletes(io, Layout.file(id, numbers.size()), output.statistics()));
     }
 
-    private SnapshotUpdate<?> snapshotUpdate(Table target) {
+    private List<DeleteFile> writeDeletes(FileIO io, long file, boolean statistics) {
+        if (operation != Operation.DELETE && operation != Operation.UPSERT) {
+            return List.of();
+        }
+        if (operation == Operation.DELETE && layout.isFormatThree(table)) {
+            DataFile target = files.getFirst();
+            long deleted = vectors.stream().mapToLong(DeleteFile::recordCount).sum();
+            return List.of(layout.writeVector(io, table, file, target, Math.min(deleted + 1, target.recordCount())));
+        }
+        layout.write(io, table, file);
+        return List.of(operation == Operation.DELETE
+                ? layout.positionDeletes(table, file, files.getFirst())
+                : layout.equalityDeletes(table, file, partition, statistics));
+    }
+
+    private SnapshotUpdate<?> snapshotUpdate(Table target, Written written) {
         return switch (operation) {
             case OVERWRITE -> {
                 OverwriteFiles overwrite = target.newOverwrite()
-                        .addFile(newFile())
                         .validateFromSnapshot(requireNonNull(base).snapshotId())
                         .conflictDetectionFilter(LiveFiles.partition(partition))
                         .validateNoConflictingData()
                         .validateNoConflictingDeletes();
+                written.data().forEach(overwrite::addFile);
                 files.forEach(overwrite::deleteFile);
                 yield overwrite;
             }
-            case DELETE ->
-                target.newRowDelta()
-                        .addDeletes(layout.deleteFile(table, id, files.getFirst()))
+            case DELETE -> {
+                RowDelta delta = target.newRowDelta()
                         .validateFromSnapshot(requireNonNull(base).snapshotId())
                         .validateDataFilesExist(List.of(files.getFirst().location()))
                         .validateDeletedFiles();
+                written.deletes().forEach(delta::addDeletes);
+                vectors.forEach(delta::removeDeletes);
+                yield delta;
+            }
+            case UPSERT -> {
+                RowDelta delta = target.newRowDelta();
+                written.data().forEach(delta::addRows);
+                written.deletes().forEach(delta::addDeletes);
+                yield delta;
+            }
             case COMPACTION -> {
                 RewriteFiles rewrite = target.newRewrite()
-                        .addFile(newFile())
                         .validateFromSnapshot(requireNonNull(base).snapshotId())
                         .dataSequenceNumber(base.sequenceNumber());
+                written.data().forEach(rewrite::addFile);
                 files.forEach(rewrite::deleteFile);
                 yield rewrite;
             }
-            default -> target.newAppend().appendFile(newFile());
+            default -> Client.appending(target, written.data());
         };
     }
 

@@ -1,5 +1,7 @@
 package io.waybill.harness.bench.worker;
 
+import io.waybill.harness.bench.workload.Group.Output;
+import io.waybill.harness.bench.worker.Change.Written;
 import io.waybill.harness.bench.client.Client;
 import io.waybill.harness.bench.client.Client.Need;
 import io.waybill.harness.bench.client.Interruption;
@@ -20,25 +22,27 @@ import org.jspecify.annotations.Nullable;
 
 /** Plans a change, writes its file, and commits it to one table or several. */
 final class Commit implements Errand {
-    private record Part(Witness witness, Change change) {}
+    private record Part(Witness witness, Change change, Written written) {}
 
     private final Stage stage;
     private final Client client;
     private final Arrival arrival;
+private final Output output;
     private final RandomGenerator random;
     private final List<Part> parts = new ArrayList<>();
     private final Map<Integer, List<Long>> strictBases = new HashMap<>();
     private @Nullable Table planned;
 
-    Commit(Stage stage, Client client, Arrival arrival, Map<String, String> summary, RandomGenerator random) {
+    Commit(Stage stage, Client client, Arrival arrival, Output output, Map<String, String> summary, RandomGenerator random) {
         this.stage = stage;
         this.client = client;
         this.arrival = arrival;
-        this.random = random;
+        this.output = output;
+this.random = random;
         for (int table : arrival.tables()) {
             Change change = new Change(
                     stage.layout(), arrival.id(), arrival.operation(), table, random.nextInt(Layout.PARTITIONS));
-            parts.add(new Part(new Witness(stage.freshness(), arrival.id(), table, summary), change));
+            parts.add(new Part(new Witness(stage.freshness(), arrival.id(), table, summary), change, Written.NOTHING));
         }
     }
 
@@ -46,7 +50,7 @@ final class Commit implements Errand {
     public void run() {
         plan();
         if (operation().addsSnapshot()) {
-            arrival.tables().forEach(table -> stage.layout().write(stage.io(), table, arrival.id()));
+            parts.replaceAll(part -> new Part(part.witness(), part.change(), part.change().write(stage.io(), output)));
         }
         stage.clock().sleepUntil(arrival.dueMicros());
         try {
@@ -83,7 +87,7 @@ final class Commit implements Errand {
         Part part = parts.getFirst();
         if (part.change().needsPlan()) {
             planned = open(part);
-            parts.set(0, new Part(part.witness(), part.change().plan(planned, random)));
+            parts.set(0, new Part(part.witness(), part.change().plan(planned, random), Written.NOTHING));
         }
     }
 
@@ -92,20 +96,20 @@ final class Commit implements Errand {
         if (operation() == Operation.MULTI_TABLE) {
             sendTransaction();
         } else if (operation() == Operation.APPEND && planned == null) {
-            client.append(part.witness(), part.change().newFile());
+            client.append(part.witness(), part.written().data());
         } else {
             client.commit(
                     part.witness(),
                     planned != null ? planned : open(part),
                     table -> part.change()
                             .commitTo(
-                                    table, update -> client.tune(part.witness().labelled(update))));
+                                    table, part.written(), update -> client.tune(part.witness().labelled(update))));
         }
     }
 
     private void sendTransaction() {
         client.appendAll(parts.stream()
-                .map(part -> new Client.NewFile(part.witness(), part.change().newFile()))
+                .map(part -> new Client.NewFiles(part.witness(), part.written().data()))
                 .toList());
         parts.forEach(part -> part.witness().acknowledge(part.witness().firstSeen() + 1));
     }

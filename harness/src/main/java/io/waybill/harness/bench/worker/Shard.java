@@ -162,8 +162,7 @@ public final class Shard implements Runnable {
                 new Commit(
                         stage,
                         client,
-                        arrival,
-                        EngineSummaries.of(run, workload.groups().get(arrival.group()), arrival),
+                        arrival, workload.groups().get(arrival.group()).output(), EngineSummaries.of(run, workload.groups().get(arrival.group()), arrival),
                         random);
         };
         Result result = attempt(arrival, errand, attempts);

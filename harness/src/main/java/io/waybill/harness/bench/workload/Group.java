@@ -14,7 +14,7 @@ public record Group(
         double shiftSeconds,
         List<Phase> rate,
         SortedMap<Operation, Double> mix,
-        Habits habits) {
+        Habits habits, Output output) {
 
     public enum Engine {
         BATCH,
@@ -38,6 +38,21 @@ public record Group(
     }
 
     public record Phase(double fromSeconds, double perSecond) {}
+
+    /** The data files that a commit adds to each of its tables, and whether its manifest entries have column statistics. */
+    public record Output(int files, boolean statistics) {
+        public static final Output PLAIN = new Output(1, false);
+        public static final int MOST_FILES = 1000;
+
+        /** How many data files an operation adds. */
+        public int filesOf(Operation operation) {
+            return switch (operation) {
+                case APPEND, OVERWRITE, MULTI_TABLE, UPSERT -> files;
+                case COMPACTION -> 1;
+                default -> 0;
+            };
+        }
+    }
 
     /** How a worker retries, and how often it loses a reply. */
     public record Habits(
@@ -64,7 +79,7 @@ public record Group(
                 shiftSeconds,
                 scaled(share).rate(),
                 operations,
-                new Habits(Retry.NONE, habits.timeoutMillis(), 0, 0, 0));
+                new Habits(Retry.NONE, habits.timeoutMillis(), 0, 0, 0), output);
     }
 
     Group scaled(double factor) {
@@ -72,6 +87,6 @@ public record Group(
                 .map(phase -> new Phase(phase.fromSeconds(), phase.perSecond() * factor))
                 .toList();
         return new Group(
-                engine, Workload.scaled(count, factor), client, tables, zipf, shiftSeconds, phases, mix, habits);
+                engine, Workload.scaled(count, factor), client, tables, zipf, shiftSeconds, phases, mix, habits, output);
     }
 }

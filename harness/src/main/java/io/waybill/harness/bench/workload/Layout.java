@@ -1,5 +1,16 @@
 package io.waybill.harness.bench.workload;
 
+import org.apache.iceberg.deletes.BaseDVFileWriter;
+import org.apache.iceberg.deletes.DVFileWriter;
+import org.apache.iceberg.PartitionData;
+import org.apache.iceberg.StructLike;
+import org.apache.iceberg.Metrics;
+import java.util.stream.LongStream;
+import java.io.UncheckedIOException;
+import java.io.IOException;
+import java.util.HashMap;
+import com.google.common.collect.Interners;
+import com.google.common.collect.Interner;
 import io.waybill.harness.bench.workload.Workload.Range;
 import io.waybill.harness.bench.workload.Workload.TableSet;
 import java.util.ArrayList;
@@ -39,13 +50,18 @@ public final class Layout {
     public static final String PARTITION_COLUMN = "part";
     public static final long ROWS_PER_FILE = 100;
     private static final byte[] CONTENT = new byte[64];
-    private static final PartitionSpec SPEC = spec(schema(1));
+    private static final PartitionSpec SPEC = spec(Columns.schema(1, false));
 
-    private record Shape(int set, int columns, int snapshots) {}
+/** Above the number of any operation. */
+private static final long NEXT_FILE = 1L << 53;
+
+    private record Definition(int columns, int format, boolean nested) {}
+
+private record Shape(int set, Definition definition, int snapshots) {}
 
     private final List<String> setNames;
     private final List<Shape> shapes = new ArrayList<>();
-    private final Map<Integer, TableMetadata> blanks = new ConcurrentHashMap<>();
+    private final Map<Definition, TableMetadata> blanks = new ConcurrentHashMap<>();
     private final String namespace;
     private final String root;
     private final Map<String, String> properties;
@@ -56,10 +72,12 @@ public final class Layout {
         this.root = root;
         this.properties = properties;
         RandomGenerator random = new SplittableRandom(workload.seed());
+Interner<Definition> definitions = Interners.newStrongInterner();
         for (int index = 0; index < setNames.size(); index++) {
             TableSet set = workload.sets().get(index);
             for (int n = 0; n < set.count(); n++) {
-                shapes.add(new Shape(index, logUniform(set.columns(), random), logUniform(set.snapshots(), random)));
+                Definition definition = new Definition(logUniform(set.columns(), random), set.format(), set.nested());
+ shapes.add(new Shape(index, definitions.intern(definition), logUniform(set.snapshots(), random)));
             }
         }
     }
@@ -111,7 +129,7 @@ public final class Layout {
 
     /** Roughly the size of the table's metadata at the start. */
     public int startingBytes(int table) {
-        return 800 * startingSnapshots(table) + 70 * shapes.get(table).columns();
+        return 800 * startingSnapshots(table) + 70 * shapes.get(table).definition().columns();
     }
 
     /** Does some work for every table: many small ones at once, and as many big ones as fit in memory. */
@@ -153,16 +171,32 @@ public final class Layout {
 
     /** Metadata with the table's starting schema, spec and properties, and nothing else of its own. */
     public TableMetadata blank(int table) {
-        return blanks.computeIfAbsent(shapes.get(table).columns(), columns -> {
-            Schema schema = schema(columns);
-            return TableMetadata.newTableMetadata(schema, spec(schema), SortOrder.unsorted(), root, properties);
+        return blanks.computeIfAbsent(shapes.get(table).definition(), definition -> {
+            Schema schema = Columns.schema(definition.columns(), definition.nested());
+            Map<String, String> all = new HashMap<>(properties);
+            all.putIfAbsent(TableProperties.FORMAT_VERSION, Integer.toString(definition.format()));
+            return TableMetadata.newTableMetadata(schema, spec(schema), SortOrder.unsorted(), root, all);
         });
+    }
+
+    /** Whether the table has row lineage and deletion vectors. */
+    public boolean isFormatThree(int table) {
+        return blank(table).formatVersion() >= 3;
     }
 
     /** All tables start with the same files, so that set-up need not write a million of them. */
     public String path(int table, long file) {
-        return (file < PARTITIONS ? root + "/shared" : location(table)) + "/data/" + file + ".parquet";
-    }
+        return path(table, file, FileFormat.PARQUET);
+ }
+
+ private String path(int table, long file, FileFormat format) {
+ return format.addExtension((file < PARTITIONS ? root + "/shared" : location(table)) + "/data/" + file);
+ }
+
+ /** The number of an operation's file, counted from 0: its data files, and then its delete file. */
+ public static long file(long operation, int index) {
+ return operation + index * NEXT_FILE;
+ }
 
     public static long fileOf(String path) {
         return Long.parseLong(path, path.lastIndexOf('/') + 1, path.lastIndexOf('.'), 10);
@@ -178,35 +212,61 @@ public final class Layout {
     }
 
     public DataFile dataFile(int table, long file, int partition, long rows) {
+        return dataFile(table, file, partition, rows, false);
+    }
+
+    public DataFile dataFile(int table, long file, int partition, long rows, boolean statistics) {
         return DataFiles.builder(SPEC)
                 .withPath(path(table, file))
                 .withFormat(FileFormat.PARQUET)
-                .withPartitionValues(List.of(Integer.toString(partition)))
+                .withPartition(partition(partition))
                 .withFileSizeInBytes(CONTENT.length)
-                .withRecordCount(rows)
+                .withMetrics(statistics ? Columns.statistics(blank(table).schema(), file, partition, rows) : new Metrics(rows))
                 .build();
     }
 
-    public DeleteFile deleteFile(int table, long file, DataFile target) {
-        return FileMetadata.deleteFileBuilder(SPEC)
+    public DeleteFile positionDeletes(int table, long file, DataFile target) {
+        return deletes(table, file, target.partition())
                 .ofPositionDeletes()
-                .withPath(path(table, file))
-                .withFormat(FileFormat.PARQUET)
-                .withPartition(target.partition())
                 .withReferencedDataFile(target.location())
-                .withFileSizeInBytes(CONTENT.length)
                 .withRecordCount(1)
                 .build();
     }
 
-    private static Schema schema(int columns) {
-        List<Type> types = List.of(
-                Types.LongType.get(), Types.StringType.get(), Types.DoubleType.get(), Types.TimestampType.withZone());
-        return new Schema(IntStream.rangeClosed(1, columns)
-                .mapToObj(id -> id == 1
-                        ? NestedField.required(id, PARTITION_COLUMN, Types.IntegerType.get())
-                        : NestedField.optional(id, "column_" + id, types.get(id % types.size())))
-                .toList());
+    public DeleteFile equalityDeletes(int table, long file, int partition, boolean statistics) {
+        Schema schema = blank(table).schema();
+        int key = Columns.key(schema);
+        return deletes(table, file, partition(partition))
+                .ofEqualityDeletes(key)
+                .withMetrics(statistics
+                        ? Columns.statistics(new Schema(schema.findField(key)), file, partition, ROWS_PER_FILE)
+                        : new Metrics(ROWS_PER_FILE))
+                .build();
+    }
+
+    /** Writes a real deletion vector of a file's first rows. */
+    public DeleteFile writeVector(FileIO io, int table, long file, DataFile target, long rows) {
+        DVFileWriter writer = new BaseDVFileWriter(() -> io.newOutputFile(path(table, file, FileFormat.PUFFIN)), _ -> null);
+        try (writer) {
+            LongStream.range(0, rows).forEach(row -> writer.delete(target.location(), row, SPEC, target.partition()));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return writer.result().deleteFiles().getFirst();
+    }
+
+    private FileMetadata.Builder deletes(int table, long file, StructLike partition) {
+        return FileMetadata.deleteFileBuilder(SPEC)
+                .withPath(path(table, file))
+                .withFormat(FileFormat.PARQUET)
+                .withPartition(partition)
+                .withFileSizeInBytes(CONTENT.length);
+    }
+
+    private static StructLike partition(int partition) {
+        PartitionData values = new PartitionData(SPEC.partitionType());
+        values.set(0, partition);
+        return values;
     }
 
     private static PartitionSpec spec(Schema schema) {

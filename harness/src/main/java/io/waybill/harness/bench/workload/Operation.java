@@ -12,7 +12,8 @@ public enum Operation {
     EXPIRE,
     MULTI_TABLE,
     LOAD,
-    OLD_RETRY;
+    OLD_RETRY,
+ UPSERT;
 
     /** An {@link #EXPIRE} leaves snapshots younger than this. */
     public static final Duration NEVER_EXPIRED = Duration.ofSeconds(10);

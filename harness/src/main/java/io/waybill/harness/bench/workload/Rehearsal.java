@@ -12,7 +12,7 @@ import java.util.List;
  * their code compiled; five cold JVMs that meet it at once starve their compilers and never catch up.
  */
 public final class Rehearsal {
-    private static final TableSet TABLES = new TableSet("rehearsal", 500, new Range(30, 30), new Range(20, 20));
+    
     private static final double FULL_RATE = 8_000;
 
     private Rehearsal() {}
@@ -23,19 +23,21 @@ public final class Rehearsal {
     }
 
     public static Workload of(Workload workload, double seconds) {
-        double rate = Math.max(1_500, workload.peakRate()) / workload.groups().size();
+        TableSet tables = new TableSet("rehearsal", 500, new Range(30, 30), new Range(20, 20),
+ workload.sets().stream().mapToInt(TableSet::format).max().orElseThrow(), workload.sets().stream().anyMatch(TableSet::nested));
+ double rate = Math.max(1_500, workload.peakRate()) / workload.groups().size();
         List<Group> groups = workload.groups().stream()
                 .map(group -> new Group(
                         group.engine(),
                         16,
                         group.client(),
-                        List.of(TABLES.name()),
+                        List.of(tables.name()),
                         0.5,
                         1,
-                        List.of(new Phase(0, rate)),
+                        List.of(new Phase(0, rate / group.output().files())),
                         group.mix(),
-                        new Habits(Retry.IMMEDIATE, 10_000, 0.01, 0.1, 0)))
+                        new Habits(Retry.IMMEDIATE, 10_000, 0.01, 0.1, 0), group.output()))
                 .toList();
-        return new Workload(workload.seed(), seconds, 0, BlobLatency.NONE, 0, List.of(TABLES), groups, List.of());
+        return new Workload(workload.seed(), seconds, 0, BlobLatency.NONE, 0, List.of(tables), groups, List.of());
     }
 }

@@ -67,7 +67,7 @@ public record Run(
         if (workload.groups().stream().anyMatch(this::runsStock)) {
             return workload;
         }
-        TableSet set = new TableSet(namespace, 1, new Range(30, 30), new Range(20, 20));
+        TableSet set = new TableSet(namespace, 1, new Range(30, 30), new Range(20, 20), 2, false);
         Group group = new Group(
                 Group.Engine.NOTEBOOK,
                 1,
@@ -77,7 +77,7 @@ public record Run(
                 0,
                 List.of(new Phase(0, REAL_RATE)),
                 new TreeMap<>(Map.of(Operation.APPEND, 1.0, Operation.LOAD, 1.0)),
-                new Habits(Retry.EXPONENTIAL, 5_000, 0, 0, 0));
+                new Habits(Retry.EXPONENTIAL, 5_000, 0, 0, 0), Group.Output.PLAIN);
         return workload.plus(List.of(set), List.of(group));
     }
 
@@ -124,7 +124,7 @@ public record Run(
     }
 
     public Layout layout() {
-        Map<String, String> properties = new HashMap<>(Map.of(TableProperties.FORMAT_VERSION, "2"));
+        Map<String, String> properties = new HashMap<>();
         if (mode.strict() || !mode.defaults()) {
             properties.put("waybill.rebase.enabled", Boolean.toString(!mode.strict()));
             properties.put("waybill.rebase.no-merges", "true");

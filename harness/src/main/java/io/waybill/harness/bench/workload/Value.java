@@ -1,5 +1,7 @@
 package io.waybill.harness.bench.workload;
 
+import java.util.function.Function;
+import java.util.stream.Stream;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Ascii;
 import io.waybill.cli.Failure;
@@ -16,20 +18,35 @@ record Value(JsonNode node, String path) {
 
     /** Checks that this is an object with exactly these fields. */
     void expectFields(String... fields) {
-        List<String> known = List.of(fields);
+ expectFields(List.of(), fields);
+ }
+
+ /** The same, where it may also have optional ones. */
+ void expectFields(List<String> optional, String... required) {
+ List<String> known = Stream.concat(Stream.of(required), optional.stream()).toList();
         for (String name : names()) {
             if (!known.contains(name)) {
                 throw get(name).wrong("is not a known field; the fields are " + String.join(", ", known));
             }
         }
-        for (String name : known) {
+        for (String name : required) {
             if (!node.has(name)) {
                 throw get(name).wrong("is missing");
             }
         }
     }
 
-    List<String> names() {
+    /** An optional field's value. */
+ <T> T or(T absent, Function<Value, T> read) {
+ return node.isMissingNode() ? absent : read.apply(this);
+ }
+
+ boolean flag() {
+ expect(node.isBoolean(), "true or false");
+ return node.booleanValue();
+ }
+
+ List<String> names() {
         expect(node.isObject(), "an object");
         return node.properties().stream().map(field -> field.getKey()).toList();
     }

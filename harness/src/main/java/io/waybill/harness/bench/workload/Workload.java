@@ -21,7 +21,7 @@ public record Workload(
 
     public record Range(int min, int max) {}
 
-    public record TableSet(String name, int count, Range columns, Range snapshots) {}
+    public record TableSet(String name, int count, Range columns, Range snapshots, int format, boolean nested) {}
 
     public record Fault(double atSeconds, double forSeconds, Action action, Target target) {
         public enum Action {
@@ -67,7 +67,7 @@ public record Workload(
                 Math.round(existingKeys * Math.min(1, factor)),
                 sets.stream()
                         .map(set ->
-                                new TableSet(set.name(), scaled(set.count(), factor), set.columns(), set.snapshots()))
+                                new TableSet(set.name(), scaled(set.count(), factor), set.columns(), set.snapshots(), set.format(), set.nested()))
                         .toList(),
                 groups.stream().map(group -> group.scaled(factor)).toList(),
                 faults);

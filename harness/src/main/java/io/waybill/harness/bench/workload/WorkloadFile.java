@@ -1,5 +1,6 @@
 package io.waybill.harness.bench.workload;
 
+import io.waybill.harness.bench.workload.Group.Output;
 import com.fasterxml.jackson.core.JsonLocation;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadFeature;
@@ -22,7 +23,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
-/** Reads a workload file. Every field is required, and anything unknown or out of range is an error. */
+/** Reads a workload file. Anything unknown or out of range is an error, and so is a missing field that has no default. */
 public final class WorkloadFile {
     private static final double DAY_SECONDS = 86_400;
     private static final int MOST_TABLES = 3_000_000;
@@ -90,12 +91,12 @@ public final class WorkloadFile {
     }
 
     private static TableSet set(String name, Value set) {
-        set.expectFields("count", "columns", "snapshots");
+        set.expectFields(List.of("format", "nested"), "count", "columns", "snapshots");
         return new TableSet(
                 name,
                 (int) set.get("count").whole(1, MOST_TABLES),
                 range(set.get("columns"), 1, 100_000),
-                range(set.get("snapshots"), 0, 1_000_000));
+                range(set.get("snapshots"), 0, 1_000_000), set.get("format").or(2, format -> (int) format.whole(2, 3)), set.get("nested").or(false, Value::flag));
     }
 
     private static Range range(Value range, int least, int most) {
@@ -105,7 +106,7 @@ public final class WorkloadFile {
     }
 
     private static Group group(Value group, List<String> setNames) {
-        group.expectFields(
+        group.expectFields(List.of("files", "statistics"),
                 "engine",
                 "count",
                 "client",
@@ -137,7 +138,8 @@ public final class WorkloadFile {
                         group.get("timeout_ms").whole(1, 3_600_000),
                         group.get("drop_p").number(0, 1),
                         group.get("late_duplicate_s").number(0, DAY_SECONDS),
-                        group.get("restart_p").number(0, 1)));
+                        group.get("restart_p").number(0, 1)), new Output(
+ group.get("files").or(1, files -> (int) files.whole(1, Output.MOST_FILES)), group.get("statistics").or(false, Value::flag)));
     }
 
     private static List<Phase> phases(Value rate) {

@@ -1,5 +1,6 @@
 package io.waybill.harness.bench.worker;
 
+import io.waybill.harness.bench.workload.Group.Output;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -126,7 +127,7 @@ class StandInTest {
         new Commit(
                         stage,
                         client,
-                        new Arrival(id, 0, 0, operation, List.of(tables), 0, id),
+                        new Arrival(id, 0, 0, operation, List.of(tables), 0, id), Output.PLAIN,
                         Map.of(),
                         new SplittableRandom(id))
                 .run();

@@ -56,6 +56,8 @@ class WorkloadFileTest {
             /blob_latency_ms     | [25, 10]          | blob_latency_ms[1] must be a number from 25
             /tables/few          | {"count": 1}      | tables.few.columns is missing
             /tables/few/count    | 1.5               | tables.few.count must be a whole number
+            /tables/few/format   | 1                 | tables.few.format must be a whole number from 2 to 3
+            /groups/0/statistics | "yes"             | groups[0].statistics must be true or false
             /groups/1/tables     | ["many"]          | groups[1].tables[0] must be one of few
             /groups/0/rate       | [[1, 5]]          | groups[0].rate[0][0] must be 0 in the first phase
             /groups/0/rate       | [[0, 5], [0, 6]]  | must be later than the phase before
