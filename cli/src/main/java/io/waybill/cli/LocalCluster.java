@@ -152,7 +152,10 @@ public final class LocalCluster implements AutoCloseable {
 
     /** A patient client of the first node that runs, which has logged in if the cluster needs that. */
     public NodeClient admin() {
-        NodeClient client = new NodeClient(uris(), Duration.ofMinutes(3));
+        return asAdmin(new NodeClient(uris(), Duration.ofMinutes(3)));
+}
+
+private NodeClient asAdmin(NodeClient client) {
         return plan.adminSecret().isEmpty() ? client : client.withToken(client.logIn("admin:" + plan.adminSecret()));
     }
 
@@ -226,7 +229,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /** A node that is not among the founders waits until it is made a member. */
     private void admit(LocalService node) {
-        NodeClient leader = new NodeClient(List.of(leader().uri()), Duration.ofMinutes(3));
+        NodeClient leader = asAdmin(new NodeClient(List.of(leader().uri()), Duration.ofMinutes(3)));
         if (!leader.get("/v1/nodes").findValuesAsText("id").contains(node.id())) {
             leader.post("/v1/admin/members", Map.of("member", member(node)));
         }
@@ -245,7 +248,7 @@ public final class LocalCluster implements AutoCloseable {
 
     private boolean wasRemoved(LocalService node) {
         return findLeader()
-                .flatMap(leader -> leader.ask("/v1/nodes"))
+                .flatMap(leader -> leader.ask("/v1/nodes", this::asAdmin))
                 .filter(view -> !view.findValuesAsText("id").contains(node.id()))
                 .isPresent();
     }
@@ -266,7 +269,7 @@ public final class LocalCluster implements AutoCloseable {
 
     private Optional<LocalService> findLeader() {
         return nodes.stream()
-                .filter(node -> node.ask("/v1/nodes")
+                .filter(node -> node.ask("/v1/nodes", this::asAdmin)
                         .filter(view -> view.path("leader").asText().equals(node.id()))
                         .isPresent())
                 .findAny();

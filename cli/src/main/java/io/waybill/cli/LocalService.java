@@ -1,5 +1,6 @@
 package io.waybill.cli;
 
+import java.util.function.UnaryOperator;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -64,8 +65,12 @@ public final class LocalService {
 
     /** Its answer to a GET, if it gives a good one promptly. */
     Optional<JsonNode> ask(String path) {
+return ask(path, UnaryOperator.identity());
+}
+
+Optional<JsonNode> ask(String path, UnaryOperator<NodeClient> logIn) {
         try {
-            return Optional.of(new NodeClient(List.of(uri()), Duration.ofSeconds(1)).get(path));
+            return Optional.of(logIn.apply(new NodeClient(List.of(uri()), Duration.ofSeconds(1))).get(path));
         } catch (Failure e) {
             return Optional.empty();
         }

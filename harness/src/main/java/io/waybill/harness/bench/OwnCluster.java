@@ -1,5 +1,6 @@
 package io.waybill.harness.bench;
 
+import java.util.UUID;
 import static java.util.Objects.requireNonNull;
 
 import io.waybill.cli.ClusterPlan;
@@ -27,6 +28,9 @@ import picocli.CommandLine.Option;
 
 /** The local cluster that a run starts when no {@code --uri} is given. */
 final class OwnCluster {
+private static final String ADMIN_SECRET = "auth.admin-secret";
+
+
     @Option(
             names = "--dir",
             paramLabel = "D",
@@ -66,12 +70,23 @@ final class OwnCluster {
                 && config.putIfAbsent("archive.location", "off") == null) {
             Console.say("The nodes keep no archive, since the disk has no room for its copy of the keys");
         }
-        cluster =
-                plan(scratch.path().resolve("cluster"), preparation.workload()).build();
+        if (!preparation.workload().principals().isEmpty()) {
+ config.putIfAbsent(ADMIN_SECRET, UUID.randomUUID().toString());
+ }
+ if (config.containsKey(ADMIN_SECRET)) {
+ // No worker renews its token.
+ config.putIfAbsent("auth.token-lifetime", "48h");
+ }
+ cluster = plan(scratch.path().resolve("cluster"), preparation.workload()).build();
         scratch.onClose(cluster::close);
         preparation.loadKeys(cluster);
         Console.say("Starting " + nodes + " nodes in " + cluster.dir());
-        return preparation.on(cluster.start().uris(), properties);
+        cluster.start();
+ Map<String, String> access = new HashMap<>(properties);
+ if (config.containsKey(ADMIN_SECRET)) {
+ access.putIfAbsent("token", cluster.admin().token());
+ }
+ return preparation.on(cluster.uris(), access);
     }
 
     /** Returns once the run is over and the cluster has a leader. */

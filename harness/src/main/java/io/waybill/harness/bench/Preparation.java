@@ -1,5 +1,6 @@
 package io.waybill.harness.bench;
 
+import io.waybill.harness.bench.setup.Principals;
 import io.waybill.cli.Failure;
 import io.waybill.cli.LocalCluster;
 import io.waybill.harness.bench.client.Clients;
@@ -54,11 +55,12 @@ record Preparation(
             List<Session> sessions = IntStream.range(0, 2 * uris.size())
                     .mapToObj(clients::session)
                     .toList();
-            Target target = new Target(uris, sessions.getFirst().get("v1/nodes").has("nodes"), properties);
+            boolean waybill = sessions.getFirst().get("v1/nodes").has("nodes");
 
             String namespace = namespace();
             Warehouse warehouse = Warehouse.discover(sessions.getFirst(), namespace);
-            List<String> notes = notes(target.waybill());
+            List<String> notes = notes(waybill);
+ Target target = new Target(uris, waybill, properties, tokens(uris, waybill ? properties.get("token") : null, notes));
             Run run = new Run(
                     name,
                     workload,
@@ -70,7 +72,7 @@ record Preparation(
                     loadsKeys() ? nowMillis : 0,
                     operated,
                     notes,
-                    rehearsal(target, namespace + "_rehearsal", sessions));
+                    rehearsal(target, rehearsalNamespace(), sessions));
             Console.say("Creating %,d tables in the namespace %s".formatted(workload.tableCount(), namespace));
             Tables.create(run, sessions);
             if (!workload.blobLatency().equals(BlobLatency.NONE) && !warehouse.delay(workload.blobLatency())) {
@@ -85,7 +87,24 @@ record Preparation(
         }
     }
 
-    private @Nullable Run rehearsal(Target target, String namespace, List<Session> sessions) {
+    private Map<String, String> tokens(List<URI> uris, @Nullable String adminToken, List<String> notes) {
+ if (workload.principals().isEmpty()) {
+ return Map.of();
+ }
+ if (adminToken == null) {
+ notes.add("The groups have no principals of their own: that takes Waybill, and an admin's token.");
+ return Map.of();
+ }
+ // A catalog that is not the run's own may have principals of these names.
+ String prefix = ownCluster ? "" : namespace() + ".";
+ return new Principals(uris, adminToken).add(prefix, workload.principals(), List.of(namespace(), rehearsalNamespace()));
+ }
+
+ private String rehearsalNamespace() {
+ return namespace() + "_rehearsal";
+ }
+
+ private @Nullable Run rehearsal(Target target, String namespace, List<Session> sessions) {
         if (rehearsalSeconds <= 0) {
             return null;
         }

@@ -65,7 +65,7 @@ public final class Clients implements AutoCloseable {
 
     public Session session(int worker, Habits habits, int connections) {
         return new Session(
-                balancer, new Connections(vertx, connections, habits.timeoutMillis()), worker, target.properties());
+                balancer, new Connections(vertx, connections, habits.timeoutMillis()), worker, target.propertiesFor(habits));
     }
 
     public static Client standIn(Session session, Layout layout, FileIO io) {
@@ -95,7 +95,7 @@ public final class Clients implements AutoCloseable {
     }
 
     private Map<String, String> stockProperties(URI catalog, Habits habits, Layout layout, FileIO io) {
-        Map<String, String> properties = new HashMap<>(target.properties());
+        Map<String, String> properties = target.propertiesFor(habits);
         properties.putAll(io.properties());
         if (properties.containsKey("s3.shards")) {
             properties.put("s3.endpoint", gateway(Run.endpointsOf(properties)).toString());
@@ -134,7 +134,7 @@ public final class Clients implements AutoCloseable {
     }
 
     public Client waybill(Habits habits, int tablesKept, Layout layout, FileIO io) {
-        Map<String, String> properties = new HashMap<>(target.properties());
+        Map<String, String> properties = target.propertiesFor(habits);
         properties.put(
                 CatalogProperties.URI, target.uris().stream().map(URI::toString).collect(joining(",")));
         // The tables that a worker keeps are its cache.

@@ -54,11 +54,15 @@ public record Group(
         }
     }
 
-    /** How a worker retries, and how often it loses a reply. */
+    /**
+ * How a worker logs in and retries, and how often it loses a reply.
+ *
+ * @param principal empty for the one that set the run up
+ */
     public record Habits(
-            Retry retry, long timeoutMillis, double dropChance, double lateDuplicateSeconds, double restartChance) {
+            Retry retry, long timeoutMillis, double dropChance, double lateDuplicateSeconds, double restartChance, String principal) {
         /** For requests that are no part of the load, and should simply get through. */
-        public static final Habits PATIENT = new Habits(Retry.EXPONENTIAL_JITTER, 120_000, 0, 0, 0);
+        public static final Habits PATIENT = new Habits(Retry.EXPONENTIAL_JITTER, 120_000, 0, 0, 0, "");
     }
 
     public double peakRate() {
@@ -79,7 +83,7 @@ public record Group(
                 shiftSeconds,
                 scaled(share).rate(),
                 operations,
-                new Habits(Retry.NONE, habits.timeoutMillis(), 0, 0, 0), output);
+                new Habits(Retry.NONE, habits.timeoutMillis(), 0, 0, 0, habits.principal()), output);
     }
 
     Group scaled(double factor) {

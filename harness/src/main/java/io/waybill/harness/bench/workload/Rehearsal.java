@@ -36,7 +36,7 @@ public final class Rehearsal {
                         1,
                         List.of(new Phase(0, rate / group.output().files())),
                         group.mix(),
-                        new Habits(Retry.IMMEDIATE, 10_000, 0.01, 0.1, 0), group.output()))
+                        new Habits(Retry.IMMEDIATE, 10_000, 0.01, 0.1, 0, group.habits().principal()), group.output()))
                 .toList();
         return new Workload(workload.seed(), seconds, 0, BlobLatency.NONE, 0, List.of(tables), groups, List.of());
     }

@@ -38,8 +38,25 @@ public record Run(
         List<String> notes,
         @Nullable Run rehearsal) {
 
-    /** The catalog under test, and the Iceberg properties with which clients reach it and its files. */
-    public record Target(List<URI> uris, boolean waybill, Map<String, String> properties) {}
+    /**
+ * The catalog under test, and the Iceberg properties with which clients reach it and its files.
+ *
+ * @param tokens by the workload's names for its principals
+ */
+ public record Target(List<URI> uris, boolean waybill, Map<String, String> properties, Map<String, String> tokens) {
+ public Target(List<URI> uris, boolean waybill, Map<String, String> properties) {
+ this(uris, waybill, properties, Map.of());
+ }
+
+ /** A copy of the properties, with the worker's own token if it has one. */
+ public Map<String, String> propertiesFor(Habits worker) {
+ Map<String, String> own = new HashMap<>(properties);
+ if (tokens.containsKey(worker.principal())) {
+ own.put("token", tokens.get(worker.principal()));
+ }
+ return own;
+ }
+ }
 
     private static final double REAL_SHARE = 0.05;
     private static final double REAL_RATE = 3;
@@ -77,7 +94,7 @@ public record Run(
                 0,
                 List.of(new Phase(0, REAL_RATE)),
                 new TreeMap<>(Map.of(Operation.APPEND, 1.0, Operation.LOAD, 1.0)),
-                new Habits(Retry.EXPONENTIAL, 5_000, 0, 0, 0), Group.Output.PLAIN);
+                new Habits(Retry.EXPONENTIAL, 5_000, 0, 0, 0, ""), Group.Output.PLAIN);
         return workload.plus(List.of(set), List.of(group));
     }
 

@@ -41,6 +41,11 @@ record Value(JsonNode node, String path) {
  return node.isMissingNode() ? absent : read.apply(this);
  }
 
+ String word() {
+ expect(node.isTextual() && node.textValue().matches("\\w{1,40}"), "1 to 40 letters, digits or underscores");
+ return node.textValue();
+ }
+
  boolean flag() {
  expect(node.isBoolean(), "true or false");
  return node.booleanValue();

@@ -86,7 +86,11 @@ public record Workload(
                 faults);
     }
 
-    public long tableCount() {
+    public List<String> principals() {
+ return groups.stream().map(group -> group.habits().principal()).filter(name -> !name.isEmpty()).distinct().toList();
+ }
+
+ public long tableCount() {
         return sets.stream().mapToLong(TableSet::count).sum();
     }
 

@@ -106,7 +106,7 @@ public final class WorkloadFile {
     }
 
     private static Group group(Value group, List<String> setNames) {
-        group.expectFields(List.of("files", "statistics"),
+        group.expectFields(List.of("files", "statistics", "principal"),
                 "engine",
                 "count",
                 "client",
@@ -138,7 +138,7 @@ public final class WorkloadFile {
                         group.get("timeout_ms").whole(1, 3_600_000),
                         group.get("drop_p").number(0, 1),
                         group.get("late_duplicate_s").number(0, DAY_SECONDS),
-                        group.get("restart_p").number(0, 1)), new Output(
+                        group.get("restart_p").number(0, 1), group.get("principal").or("", Value::word)), new Output(
  group.get("files").or(1, files -> (int) files.whole(1, Output.MOST_FILES)), group.get("statistics").or(false, Value::flag)));
     }
 
