@@ -153,9 +153,9 @@ public final class LocalCluster implements AutoCloseable {
     /** A patient client of the first node that runs, which has logged in if the cluster needs that. */
     public NodeClient admin() {
         return asAdmin(new NodeClient(uris(), Duration.ofMinutes(3)));
-}
+    }
 
-private NodeClient asAdmin(NodeClient client) {
+    private NodeClient asAdmin(NodeClient client) {
         return plan.adminSecret().isEmpty() ? client : client.withToken(client.logIn("admin:" + plan.adminSecret()));
     }
 

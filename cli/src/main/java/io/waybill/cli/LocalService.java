@@ -1,6 +1,5 @@
 package io.waybill.cli;
 
-import java.util.function.UnaryOperator;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -13,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 
 /** One process of a {@link LocalCluster}: a node, or the blob service. */
 public final class LocalService {
@@ -65,12 +65,13 @@ public final class LocalService {
 
     /** Its answer to a GET, if it gives a good one promptly. */
     Optional<JsonNode> ask(String path) {
-return ask(path, UnaryOperator.identity());
-}
+        return ask(path, UnaryOperator.identity());
+    }
 
-Optional<JsonNode> ask(String path, UnaryOperator<NodeClient> logIn) {
+    Optional<JsonNode> ask(String path, UnaryOperator<NodeClient> logIn) {
         try {
-            return Optional.of(logIn.apply(new NodeClient(List.of(uri()), Duration.ofSeconds(1))).get(path));
+            return Optional.of(logIn.apply(new NodeClient(List.of(uri()), Duration.ofSeconds(1)))
+                    .get(path));
         } catch (Failure e) {
             return Optional.empty();
         }

@@ -1,6 +1,5 @@
 package io.waybill.harness.bench;
 
-import java.util.UUID;
 import static java.util.Objects.requireNonNull;
 
 import io.waybill.cli.ClusterPlan;
@@ -22,14 +21,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The local cluster that a run starts when no {@code --uri} is given. */
 final class OwnCluster {
-private static final String ADMIN_SECRET = "auth.admin-secret";
-
+    private static final String ADMIN_SECRET = "auth.admin-secret";
 
     @Option(
             names = "--dir",
@@ -71,22 +70,23 @@ private static final String ADMIN_SECRET = "auth.admin-secret";
             Console.say("The nodes keep no archive, since the disk has no room for its copy of the keys");
         }
         if (!preparation.workload().principals().isEmpty()) {
- config.putIfAbsent(ADMIN_SECRET, UUID.randomUUID().toString());
- }
- if (config.containsKey(ADMIN_SECRET)) {
- // No worker renews its token.
- config.putIfAbsent("auth.token-lifetime", "48h");
- }
- cluster = plan(scratch.path().resolve("cluster"), preparation.workload()).build();
+            config.putIfAbsent(ADMIN_SECRET, UUID.randomUUID().toString());
+        }
+        if (config.containsKey(ADMIN_SECRET)) {
+            // No worker renews its token.
+            config.putIfAbsent("auth.token-lifetime", "48h");
+        }
+        cluster =
+                plan(scratch.path().resolve("cluster"), preparation.workload()).build();
         scratch.onClose(cluster::close);
         preparation.loadKeys(cluster);
         Console.say("Starting " + nodes + " nodes in " + cluster.dir());
         cluster.start();
- Map<String, String> access = new HashMap<>(properties);
- if (config.containsKey(ADMIN_SECRET)) {
- access.putIfAbsent("token", cluster.admin().token());
- }
- return preparation.on(cluster.uris(), access);
+        Map<String, String> access = new HashMap<>(properties);
+        if (config.containsKey(ADMIN_SECRET)) {
+            access.putIfAbsent("token", cluster.admin().token());
+        }
+        return preparation.on(cluster.uris(), access);
     }
 
     /** Returns once the run is over and the cluster has a leader. */

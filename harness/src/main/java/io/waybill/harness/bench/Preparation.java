@@ -1,6 +1,5 @@
 package io.waybill.harness.bench;
 
-import io.waybill.harness.bench.setup.Principals;
 import io.waybill.cli.Failure;
 import io.waybill.cli.LocalCluster;
 import io.waybill.harness.bench.client.Clients;
@@ -8,6 +7,7 @@ import io.waybill.harness.bench.client.Interruption;
 import io.waybill.harness.bench.client.Session;
 import io.waybill.harness.bench.setup.AgedKeys;
 import io.waybill.harness.bench.setup.KeyStock;
+import io.waybill.harness.bench.setup.Principals;
 import io.waybill.harness.bench.setup.Tables;
 import io.waybill.harness.bench.setup.Warehouse;
 import io.waybill.harness.bench.workload.Group;
@@ -60,7 +60,8 @@ record Preparation(
             String namespace = namespace();
             Warehouse warehouse = Warehouse.discover(sessions.getFirst(), namespace);
             List<String> notes = notes(waybill);
- Target target = new Target(uris, waybill, properties, tokens(uris, waybill ? properties.get("token") : null, notes));
+            Target target = new Target(
+                    uris, waybill, properties, tokens(uris, waybill ? properties.get("token") : null, notes));
             Run run = new Run(
                     name,
                     workload,
@@ -88,23 +89,24 @@ record Preparation(
     }
 
     private Map<String, String> tokens(List<URI> uris, @Nullable String adminToken, List<String> notes) {
- if (workload.principals().isEmpty()) {
- return Map.of();
- }
- if (adminToken == null) {
- notes.add("The groups have no principals of their own: that takes Waybill, and an admin's token.");
- return Map.of();
- }
- // A catalog that is not the run's own may have principals of these names.
- String prefix = ownCluster ? "" : namespace() + ".";
- return new Principals(uris, adminToken).add(prefix, workload.principals(), List.of(namespace(), rehearsalNamespace()));
- }
+        if (workload.principals().isEmpty()) {
+            return Map.of();
+        }
+        if (adminToken == null) {
+            notes.add("The groups have no principals of their own: that takes Waybill, and an admin's token.");
+            return Map.of();
+        }
+        // A catalog that is not the run's own may have principals of these names.
+        String prefix = ownCluster ? "" : namespace() + ".";
+        return new Principals(uris, adminToken)
+                .add(prefix, workload.principals(), List.of(namespace(), rehearsalNamespace()));
+    }
 
- private String rehearsalNamespace() {
- return namespace() + "_rehearsal";
- }
+    private String rehearsalNamespace() {
+        return namespace() + "_rehearsal";
+    }
 
- private @Nullable Run rehearsal(Target target, String namespace, List<Session> sessions) {
+    private @Nullable Run rehearsal(Target target, String namespace, List<Session> sessions) {
         if (rehearsalSeconds <= 0) {
             return null;
         }

@@ -47,9 +47,28 @@ class BenchTest {
                 "[1, 3]",
                 "/tables/<b>",
                 "{\"count\": 1, \"columns\": [1, 1], \"snapshots\": [0, 0]}",
-                "/tables/three", "{\"count\": 4, \"columns\": [9, 12], \"snapshots\": [2, 3], \"format\": 3, \"nested\": true}",
-"/groups/0/tables", "[\"few\", \"three\"]", "/groups/0/mix/upsert", "1", "/groups/1/mix/upsert", "1", "/groups/1/files", "3", "/groups/1/statistics", "true",
-"/groups/1/tables", "[\"few\", \"<b>\", \"three\"]",
+                "/tables/three",
+                "{\"count\": 4, \"columns\": [9, 12], \"snapshots\": [2, 3], \"format\": 3, \"nested\": true, \"namespaces\": 2}",
+                "/groups/1/principal",
+                "\"etl\"",
+                "/groups/1/mix/list",
+                "2",
+                "/groups/1/mix/create",
+                "1",
+                "/groups/1/mix/drop",
+                "2",
+                "/groups/0/tables",
+                "[\"few\", \"three\"]",
+                "/groups/0/mix/upsert",
+                "1",
+                "/groups/1/mix/upsert",
+                "1",
+                "/groups/1/files",
+                "3",
+                "/groups/1/statistics",
+                "true",
+                "/groups/1/tables",
+                "[\"few\", \"<b>\", \"three\"]",
                 "/faults",
                 "[{\"at_s\": 3, \"for_s\": 1, \"action\": \"kill\", \"target\": \"leader\"}]");
         Path page = folder.resolve("report.html");
@@ -66,6 +85,9 @@ class BenchTest {
         assertThat(report.at("/groups/1/client").asText()).isEqualTo("native");
         assertThat(report.at("/groups/1/steady_append_p99_ms").isNumber()).isTrue();
         assertThat(report.at("/operations/old_retry/old_retries/count").asLong())
+                .isPositive();
+        assertThat(report.get("errors")).noneMatch(error -> error.toString().matches(".*(40[13]|Forbidden).*"));
+        assertThat(report.at("/operations/list/namespace_operations/count").asLong())
                 .isPositive();
         assertThat(report.get("elections").asLong()).isPositive();
         assertThat(report.get("loads_followed").asLong()).isPositive();

@@ -1,13 +1,12 @@
 package io.waybill.harness.bench.check;
 
-import org.apache.iceberg.DataFile;
-import java.util.Map;
 import com.google.common.collect.ImmutableMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Streams;
 import io.waybill.harness.bench.client.LiveFiles;
 import io.waybill.harness.bench.workload.Layout;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -15,6 +14,7 @@ import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.ContentFile;
+import org.apache.iceberg.DataFile;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.expressions.Expressions;
@@ -37,7 +37,9 @@ record FinalTable(
         long lastSequence,
         Multiset<Long> live,
         Set<String> columns,
-        List<String> missing, Map<Integer, Long> oldestData, boolean vectors) {
+        List<String> missing,
+        Map<Integer, Long> oldestData,
+        boolean vectors) {
     record Link(long snapshotId, long sequence) {}
 
     /** @param loaded the table with all of its history */
@@ -45,7 +47,7 @@ record FinalTable(
         TableMetadata table = loaded.operations().current();
         LiveFiles files = new LiveFiles(loaded, table.currentSnapshot());
         List<DataFile> data = files.data(Expressions.alwaysTrue());
-List<String> live = Stream.concat(data.stream(), files.deletes(Expressions.alwaysTrue()).stream())
+        List<String> live = Stream.concat(data.stream(), files.deletes(Expressions.alwaysTrue()).stream())
                 .map(ContentFile::location)
                 .toList();
         Stream<String> named = Stream.of(
@@ -62,7 +64,14 @@ List<String> live = Stream.concat(data.stream(), files.deletes(Expressions.alway
                 named.distinct()
                         .gather(Gatherers.mapConcurrent(
                                 16, path -> loaded.io().newInputFile(path).exists() ? "" : path))
-                        .filter(path -> !path.isEmpty()).toList(), data.stream().collect(Collectors.toMap(file -> file.partition().get(0, Integer.class), DataFile::dataSequenceNumber, Math::min)), table.formatVersion() >= 3);
+                        .filter(path -> !path.isEmpty())
+                        .toList(),
+                data.stream()
+                        .collect(Collectors.toMap(
+                                file -> file.partition().get(0, Integer.class),
+                                DataFile::dataSequenceNumber,
+                                Math::min)),
+                table.formatVersion() >= 3);
     }
 
     /** Whether a table with a window shows the newest part of this history. */

@@ -9,6 +9,7 @@ import io.waybill.harness.bench.client.Client.Need;
 import io.waybill.harness.bench.client.Clients;
 import io.waybill.harness.bench.client.Freshness;
 import io.waybill.harness.bench.client.Interruption;
+import io.waybill.harness.bench.client.Session;
 import io.waybill.harness.bench.client.Witness;
 import io.waybill.harness.bench.log.Breach;
 import io.waybill.harness.bench.log.Findings;
@@ -66,9 +67,21 @@ public final class PromiseCheck {
                             * EXPANSION
                             / (Runtime.getRuntime().maxMemory() / 3));
             IntStream.range(0, passes).forEach(pass -> check.pass(pass, passes));
+            check.checkListings();
             return new Result(check.breaches, check.refusals);
         } catch (Interruption.GaveUp e) {
             throw new Failure("The catalog does not answer, so its tables cannot be checked: " + e.getMessage(), e);
+        }
+    }
+
+    private void checkListings() {
+        if (groups.stream().flatMap(group -> group.mix().keySet().stream()).noneMatch(Operation::isOnNamespace)) {
+            return;
+        }
+        Listings listings = new Listings(layout, breaches);
+        folder.forEachEvent((event, _) -> listings.learn(event));
+        try (Session session = clients.session(0)) {
+            listings.namespaces().forEach(namespace -> listings.check(namespace, () -> session.list(namespace)));
         }
     }
 
@@ -76,7 +89,13 @@ public final class PromiseCheck {
         ListMultimap<Integer, Deed> deeds = ArrayListMultimap.create();
         folder.forEachEvent((event, shard) -> event.effects().stream()
                 .filter(effect -> effect.table() % passes == pass)
-                .forEach(effect -> deeds.put(effect.table(), new Deed(event, effect, shard, groups.get(event.group()).output().filesOf(event.operation())))));
+                .forEach(effect -> deeds.put(
+                        effect.table(),
+                        new Deed(
+                                event,
+                                effect,
+                                shard,
+                                groups.get(event.group()).output().filesOf(event.operation())))));
         List<Client> readers = IntStream.range(0, 6)
                 .mapToObj(reader -> Clients.standIn(clients.session(reader), layout, io))
                 .toList();

@@ -1,7 +1,5 @@
 package io.waybill.harness.bench.check;
 
-import java.util.stream.LongStream;
-import java.util.stream.IntStream;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import io.waybill.harness.bench.check.FinalTable.Link;
@@ -20,6 +18,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * Holds one final table against what the workers were told about it. Snapshots expire and files are rewritten, so the
@@ -27,19 +27,21 @@ import java.util.function.BiConsumer;
  */
 final class TableCheck {
     /** One operation's part in this table's history, and how many data files it adds. */
- record Deed(Event event, Effect effect, int shard, int dataFiles) {
+    record Deed(Event event, Effect effect, int shard, int dataFiles) {
         Operation operation() {
             return event.operation();
         }
 
         /** Its data files, or else its delete file. */
- LongStream added() {
- return IntStream.range(0, Math.max(1, dataFiles)).mapToLong(index -> Layout.file(event.id(), index));
- }
+        LongStream added() {
+            return IntStream.range(0, Math.max(1, dataFiles)).mapToLong(index -> Layout.file(event.id(), index));
+        }
 
- List<Long> removed() {
- return effect.files().stream().skip(operation() == Operation.DELETE ? 1 : 0).toList();
- }
+        List<Long> removed() {
+            return effect.files().stream()
+                    .skip(operation() == Operation.DELETE ? 1 : 0)
+                    .toList();
+        }
 
         @Override
         public String toString() {
@@ -64,7 +66,7 @@ final class TableCheck {
         for (Deed deed : commits) {
             chosen.addAll(deed.effect().files());
             if (deed.event().mayHaveLanded()) {
- deed.removed().forEach(file -> removers.put(file, deed));
+                deed.removed().forEach(file -> removers.put(file, deed));
             }
         }
     }
@@ -97,7 +99,7 @@ final class TableCheck {
             return Optional.of(table.columns().contains(Layout.columnOf(id)));
         }
         if (deed.added().anyMatch(file -> table.live().contains(file) || (chosen.contains(file) && !isLost(file)))
- || (deed.operation() == Operation.UPSERT && table.live().contains(equalityDeletes(deed)))) {
+                || (deed.operation() == Operation.UPSERT && table.live().contains(equalityDeletes(deed)))) {
             return Optional.of(true);
         }
         // A delete file may be dropped once its data file has gone.
@@ -138,13 +140,13 @@ final class TableCheck {
             report.accept(Breach.APPLIED_THOUGH_REFUSED, deed + " is in the table");
         }
         if (landed.orElse(false) && deed.dataFiles() > 0) {
-checkWhole(deed);
-}
-if (Set.copyOf(deed.effect().files()).size() < deed.effect().files().size()) {
+            checkWhole(deed);
+        }
+        if (Set.copyOf(deed.effect().files()).size() < deed.effect().files().size()) {
             report.accept(Breach.APPLIED_TWICE, deed + " found a file listed twice");
         }
         if (event.done()) {
- deed.removed().stream()
+            deed.removed().stream()
                     .filter(table.live()::contains)
                     .forEach(file -> report.accept(
                             Breach.APPLIED_TWICE, "file " + file + " is live after " + deed + " removed it"));
@@ -152,19 +154,23 @@ if (Set.copyOf(deed.effect().files()).size() < deed.effect().files().size()) {
     }
 
     private void checkWhole(Deed deed) {
- deed.added().filter(this::isLost).findFirst().ifPresent(file -> report.accept(Breach.LOST, deed + " landed without file " + file));
- // Equality deletes may be dropped once no older data is left for them to apply to.
- if (deed.operation() == Operation.UPSERT && !table.live().contains(equalityDeletes(deed))
- && table.oldestData().getOrDefault(deed.effect().partition(), Long.MAX_VALUE) < sequenceOf(deed)) {
- report.accept(Breach.LOST, "the equality deletes of " + deed + " are gone");
- }
- }
+        deed.added()
+                .filter(this::isLost)
+                .findFirst()
+                .ifPresent(file -> report.accept(Breach.LOST, deed + " landed without file " + file));
+        // Equality deletes may be dropped once no older data is left for them to apply to.
+        if (deed.operation() == Operation.UPSERT
+                && !table.live().contains(equalityDeletes(deed))
+                && table.oldestData().getOrDefault(deed.effect().partition(), Long.MAX_VALUE) < sequenceOf(deed)) {
+            report.accept(Breach.LOST, "the equality deletes of " + deed + " are gone");
+        }
+    }
 
- private static long equalityDeletes(Deed upsert) {
- return Layout.file(upsert.event().id(), upsert.dataFiles());
- }
+    private static long equalityDeletes(Deed upsert) {
+        return Layout.file(upsert.event().id(), upsert.dataFiles());
+    }
 
- /** The sequence of the change's snapshot, or 0 if neither its worker nor the table tells. */
+    /** The sequence of the change's snapshot, or 0 if neither its worker nor the table tells. */
     long sequenceOf(Deed deed) {
         return deed.effect().sequence() > 0
                 ? deed.effect().sequence()

@@ -142,6 +142,22 @@ public final class Attempts {
         return answer;
     }
 
+    /** The same for a request that its worker has saved, so that a restart only loses the reply. */
+    <T> Reply<T> sendSaved(Supplier<Reply<T>> request) {
+        try {
+            return sendOnce(request, request, () -> {});
+        } catch (Interruption.Restarted e) {
+            return Reply.none(e);
+        }
+    }
+
+    /** Loses no reply, since a repeat of a create or a drop without a key is refused. */
+    <T> Reply<T> sendKeyless(Supplier<Reply<T>> request) {
+        Reply<T> answer = request.get();
+        observe(answer);
+        return answer;
+    }
+
     /** Notes how a commit ended whose client did its own resending. */
     void observe(Reply<?> answer) {
         commitRequests++;

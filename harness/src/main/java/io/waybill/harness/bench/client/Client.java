@@ -28,20 +28,17 @@ public interface Client extends AutoCloseable {
     Table open(Witness witness, Need need);
 
     static AppendFiles appending(Table table, List<DataFile> files) {
- AppendFiles append = table.newAppend();
- files.forEach(append::appendFile);
- return append;
- }
+        AppendFiles append = table.newAppend();
+        files.forEach(append::appendFile);
+        return append;
+    }
 
- default void append(Witness witness, List<DataFile> files) {
-        commit(
-                witness,
-                open(witness, Need.RECENT),
-                table -> {
-AppendFiles append = witness.labelled(appending(table, files));
-tune(append);
-append.commit();
-});
+    default void append(Witness witness, List<DataFile> files) {
+        commit(witness, open(witness, Need.RECENT), table -> {
+            AppendFiles append = witness.labelled(appending(table, files));
+            tune(append);
+            append.commit();
+        });
     }
 
     /** Has {@code change} make one commit to an opened table. */

@@ -17,7 +17,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.iceberg.CatalogProperties;
@@ -65,7 +64,10 @@ public final class Clients implements AutoCloseable {
 
     public Session session(int worker, Habits habits, int connections) {
         return new Session(
-                balancer, new Connections(vertx, connections, habits.timeoutMillis()), worker, target.propertiesFor(habits));
+                balancer,
+                new Connections(vertx, connections, habits.timeoutMillis()),
+                worker,
+                target.propertiesFor(habits));
     }
 
     public static Client standIn(Session session, Layout layout, FileIO io) {

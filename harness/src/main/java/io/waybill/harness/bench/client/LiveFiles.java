@@ -29,15 +29,21 @@ public record LiveFiles(Table table, @Nullable Snapshot snapshot) {
     }
 
     public List<DataFile> data(Expression filter) {
-        return snapshot == null ? List.of() : read(
-                matching(snapshot.dataManifests(table.io()), filter),
-                manifest -> ManifestFiles.read(manifest, table.io(), table.specs()).filterPartitions(filter));
+        return snapshot == null
+                ? List.of()
+                : read(
+                        matching(snapshot.dataManifests(table.io()), filter),
+                        manifest -> ManifestFiles.read(manifest, table.io(), table.specs())
+                                .filterPartitions(filter));
     }
 
     public List<DeleteFile> deletes(Expression filter) {
-        return snapshot == null ? List.of() : read(
-                matching(snapshot.deleteManifests(table.io()), filter),
-                manifest -> ManifestFiles.readDeleteManifest(manifest, table.io(), table.specs()).filterPartitions(filter));
+        return snapshot == null
+                ? List.of()
+                : read(
+                        matching(snapshot.deleteManifests(table.io()), filter),
+                        manifest -> ManifestFiles.readDeleteManifest(manifest, table.io(), table.specs())
+                                .filterPartitions(filter));
     }
 
     private List<ManifestFile> matching(List<ManifestFile> manifests, Expression filter) {

@@ -4,11 +4,14 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.vertx.core.http.HttpMethod;
 import io.waybill.protocol.Headers;
 import io.waybill.protocol.Keys;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 import org.apache.iceberg.IcebergBuild;
+import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.rest.Endpoint;
 import org.apache.iceberg.rest.RESTUtil;
 import org.apache.iceberg.rest.ResourcePaths;
@@ -86,6 +89,28 @@ public final class Session implements AutoCloseable {
                         Keys.mint(System.currentTimeMillis(), ThreadLocalRandom.current())
                                 .toString())
                 : Map.of();
+    }
+
+    /** The names of a namespace's tables, from all pages. */
+    public List<String> list(Namespace namespace) {
+        List<String> names = new ArrayList<>();
+        for (String token = ""; token != null; ) {
+            JsonNode page =
+                    json(read(paths.tables(namespace) + "?pageToken=" + RESTUtil.encodeString(token), Map.of()));
+            page.path("identifiers")
+                    .forEach(table -> names.add(table.path("name").asText()));
+            token = page.path("next-page-token").textValue();
+        }
+        return names;
+    }
+
+    /** Makes a change under one key, which it sends again whenever the workload loses the reply. */
+    public void change(HttpMethod method, String path, @Nullable String body) {
+        Map<String, String> key = newKey();
+        Supplier<Reply<Body>> request = () -> send(method, path, key, body);
+        Attempts attempts = Attempts.current();
+        attempts.persist(sendsKeys ? () -> attempts.sendSaved(request) : () -> attempts.sendKeyless(request))
+                .requireSuccess();
     }
 
     Reply<Body> read(String path, Map<String, String> extraHeaders) {

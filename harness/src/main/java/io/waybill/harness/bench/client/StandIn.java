@@ -80,12 +80,12 @@ final class StandIn implements Client {
 
     @Override
     public void append(Witness witness, List<DataFile> files) {
- int table = witness.table();
- if (!isPlain(table, files)) {
- Client.super.append(witness, files);
- return;
- }
- DataFile file = files.getFirst();
+        int table = witness.table();
+        if (!isPlain(table, files)) {
+            Client.super.append(witness, files);
+            return;
+        }
+        DataFile file = files.getFirst();
         witness.load(() -> loadIfChanged(table), Loaded::lastSequence);
         TableReply base = new PlainAppend(this, layout, io, witness, file).run();
         if (base != null) {
@@ -98,10 +98,10 @@ final class StandIn implements Client {
     }
 
     private boolean isPlain(int table, List<DataFile> files) {
- return files.size() == 1 && files.getFirst().valueCounts() == null && !layout.isFormatThree(table);
- }
+        return files.size() == 1 && files.getFirst().valueCounts() == null && !layout.isFormatThree(table);
+    }
 
- private Table witnessed(Witness witness, long since, TableReply loaded, boolean refreshed) {
+    private Table witnessed(Witness witness, long since, TableReply loaded, boolean refreshed) {
         StandInTable plain = new StandInTable(this, witness.table(), layout, io, since, loaded);
         WitnessedTable witnessed = new WitnessedTable(plain, witness, plain::lastSequence, refreshed, true);
 
@@ -120,7 +120,9 @@ final class StandIn implements Client {
         Witness witness = added.witness();
         witness.load(() -> loadIfChanged(witness.table()), Loaded::lastSequence);
         TableReply base = witness.load(() -> refresh(witness.table()), TableReply::lastSequence);
-        String plain = isPlain(witness.table(), added.files()) ? new PlainAppend(this, layout, io, witness, added.files().getFirst()).stage(base) : null;
+        String plain = isPlain(witness.table(), added.files())
+                ? new PlainAppend(this, layout, io, witness, added.files().getFirst()).stage(base)
+                : null;
         if (plain != null) {
             return plain;
         }

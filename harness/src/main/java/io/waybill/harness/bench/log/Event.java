@@ -41,7 +41,8 @@ public record Event(
      * @param plannedAt the sequence of the snapshot from which it chose its files
      * @param sequence that of the snapshot it added, or 0 if the worker never learnt it
      * @param seen the sequence that the table is known to have reached when the operation ended
-     * @param files those it removes, or the one that its delete file points at and then any vector that it replaces
+     * @param files those it removes, or the one that its delete file points at and then any vector that it replaces.
+     *     For a create or a drop, the number of the create
      * @param bases the sequences that it may have asserted as a strict base, or none if the catalog was free to rebase it
      */
     public record Effect(

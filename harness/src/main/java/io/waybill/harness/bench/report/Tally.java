@@ -27,7 +27,8 @@ final class Tally {
             Spread commitsOutsideFaults,
             Spread commitsThroughFaults,
             Spread loads,
-            Spread oldRetries) {}
+            Spread oldRetries,
+            Spread namespaceOperations) {}
 
     private static final class Split {
         final Latencies outside = new Latencies();
@@ -45,6 +46,7 @@ final class Tally {
     private final Split splitAppends = new Split();
     private final Latencies loads = new Latencies();
     private final Latencies oldRetries = new Latencies();
+    private final Latencies namespaceOperations = new Latencies();
     private final Multiset<Integer> acknowledgedByWorker = HashMultiset.create();
     private long loaded;
     private long offered;
@@ -68,6 +70,7 @@ final class Tally {
         switch (operation) {
             case LOAD -> loads.add(event);
             case OLD_RETRY -> oldRetries.add(event);
+            case LIST, CREATE, DROP -> namespaceOperations.add(event);
             default -> addCommit(event);
         }
     }
@@ -109,6 +112,7 @@ final class Tally {
                 splitCommits.outside.spread(),
                 splitCommits.through.spread(),
                 loads.spread(),
-                oldRetries.spread());
+                oldRetries.spread(),
+                namespaceOperations.spread());
     }
 }

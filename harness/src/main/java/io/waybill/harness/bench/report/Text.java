@@ -14,6 +14,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A report as a table for the terminal. */
@@ -69,9 +70,10 @@ public final class Text {
     }
 
     private void row(String label, Figures figures) {
-        Spread commits = figures.oldRetries().count() > 0 && figures.commits().count() == 0
-                ? figures.oldRetries()
-                : figures.commits();
+        Spread commits = Stream.of(figures.commits(), figures.oldRetries(), figures.namespaceOperations())
+                .filter(spread -> spread.count() > 0)
+                .findFirst()
+                .orElse(figures.commits());
         Spread loads = figures.loads();
         line(
                 ROW,

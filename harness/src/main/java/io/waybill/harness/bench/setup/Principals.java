@@ -23,9 +23,12 @@ public final class Principals {
     }
 
     private String add(String name, List<String> namespaces) {
-        String credential = admin.post("/v1/admin/principals", Map.of("name", name)).path("credential").asText();
+        String credential = admin.post("/v1/admin/principals", Map.of("name", name))
+                .path("credential")
+                .asText();
         for (String namespace : namespaces) {
-            admin.post("/v1/admin/grants", Map.of("principal", name, "level", "write", "namespace", List.of(namespace)));
+            admin.post(
+                    "/v1/admin/grants", Map.of("principal", name, "level", "write", "namespace", List.of(namespace)));
         }
         return anyone.logIn(credential);
     }

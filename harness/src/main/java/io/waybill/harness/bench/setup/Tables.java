@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
 import org.apache.iceberg.AppendFiles;
@@ -50,6 +51,15 @@ public final class Tables {
             // Not every catalog reads a compressed metadata file.
             Tables tables = new Tables(layout, io, run.target().waybill());
             IntStream.range(0, Layout.PARTITIONS).forEach(file -> layout.write(io, 0, file));
+            Session first = sessions.getFirst();
+            layout.namespaces().elementSet().stream()
+                    .filter(namespace -> namespace.length() > 1)
+                    .gather(Gatherers.mapConcurrent(
+                            32,
+                            namespace -> first.create(
+                                    first.paths().namespaces(),
+                                    Map.of("namespace", namespace.levels(), "properties", Map.of()))))
+                    .forEach(_ -> {});
             layout.forEachTable(table -> tables.register(table, sessions.get(table % sessions.size())));
         }
     }
@@ -89,9 +99,9 @@ public final class Tables {
         head.remove(List.of("snapshots", "snapshot-log"));
         head.put("last-sequence-number", count).put("current-snapshot-id", ids[count - 1]);
         if (layout.isFormatThree(table)) {
- head.put("next-row-id", first.addedRows());
- }
- head.putObject("refs")
+            head.put("next-row-id", first.addedRows());
+        }
+        head.putObject("refs")
                 .putObject("main")
                 .put("snapshot-id", ids[count - 1])
                 .put("type", "branch");
@@ -111,9 +121,9 @@ public final class Tables {
                     .put("snapshot-id", ids[i])
                     .put("timestamp-ms", timeOf(i, ids)));
             snapshot.put("parent-snapshot-id", ids[i]);
- if (first.addedRows() != null) {
- snapshot.put("first-row-id", first.addedRows()).put("added-rows", 0);
- }
+            if (first.addedRows() != null) {
+                snapshot.put("first-row-id", first.addedRows()).put("added-rows", 0);
+            }
         }
         json.writeEndArray();
         json.writeArrayFieldStart("snapshot-log");

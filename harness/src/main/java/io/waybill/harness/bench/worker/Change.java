@@ -1,32 +1,32 @@
 package io.waybill.harness.bench.worker;
 
-import org.apache.iceberg.io.FileIO;
-import org.apache.iceberg.RowDelta;
-import org.apache.iceberg.DeleteFile;
-import java.util.stream.Gatherers;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import io.waybill.harness.bench.workload.Group.Output;
-import io.waybill.harness.bench.client.Client;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
+import io.waybill.harness.bench.client.Client;
 import io.waybill.harness.bench.client.LiveFiles;
 import io.waybill.harness.bench.client.Witness;
 import io.waybill.harness.bench.log.Event.Effect;
+import io.waybill.harness.bench.workload.Group.Output;
 import io.waybill.harness.bench.workload.Layout;
 import io.waybill.harness.bench.workload.Operation;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.ExpireSnapshots.CleanupLevel;
 import org.apache.iceberg.OverwriteFiles;
 import org.apache.iceberg.RewriteFiles;
+import org.apache.iceberg.RowDelta;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotUpdate;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.util.PropertyUtil;
 import org.jspecify.annotations.Nullable;
@@ -45,13 +45,14 @@ record Change(
         int table,
         int partition,
         @Nullable Snapshot base,
-        List<DataFile> files, List<DeleteFile> vectors) {
+        List<DataFile> files,
+        List<DeleteFile> vectors) {
     private static final int MOST_FILES_COMPACTED = 50;
-private static final int PARALLEL_WRITES = 32;
+    private static final int PARALLEL_WRITES = 32;
 
-record Written(List<DataFile> data, List<DeleteFile> deletes) {
-static final Written NOTHING = new Written(List.of(), List.of());
-}
+    record Written(List<DataFile> data, List<DeleteFile> deletes) {
+        static final Written NOTHING = new Written(List.of(), List.of());
+    }
 
     Change(Layout layout, long id, Operation operation, int table, int partition) {
         this(layout, id, operation, table, partition, null, List.of(), List.of());
@@ -85,8 +86,12 @@ static final Written NOTHING = new Written(List.of(), List.of());
             default -> live;
         };
         List<DeleteFile> replaced = operation == Operation.DELETE && layout.isFormatThree(table)
- ? new LiveFiles(loaded, head).deletes(LiveFiles.partition(partition)).stream().filter(file -> chosen.getFirst().location().equals(file.referencedDataFile())).toList() : List.of();
- return new Change(layout, id, operation, table, partition, head, chosen, replaced);
+                ? new LiveFiles(loaded, head)
+                        .deletes(LiveFiles.partition(partition)).stream()
+                                .filter(file -> chosen.getFirst().location().equals(file.referencedDataFile()))
+                                .toList()
+                : List.of();
+        return new Change(layout, id, operation, table, partition, head, chosen, replaced);
     }
 
     void commitTo(Table target, Written written, Consumer<SnapshotUpdate<?>> tune) {
@@ -117,26 +122,34 @@ static final Written NOTHING = new Written(List.of(), List.of());
                 witness.snapshotId(),
                 witness.sequence(),
                 witness.reached(),
-                Stream.concat(files.stream(), vectors.stream()).map(file -> Layout.fileOf(file.location())).toList(),
+                Stream.concat(files.stream(), vectors.stream())
+                        .map(file -> Layout.fileOf(file.location()))
+                        .toList(),
                 strictBases);
     }
 
     /** Writes the files that it adds. */
     Written write(FileIO io, Output output) {
-        List<Long> numbers = IntStream.range(0, output.filesOf(operation)).mapToObj(index -> Layout.file(id, index)).toList();
+        List<Long> numbers = IntStream.range(0, output.filesOf(operation))
+                .mapToObj(index -> Layout.file(id, index))
+                .toList();
         if (numbers.size() == 1) {
             layout.write(io, table, id);
         } else {
-            numbers.stream().gather(Gatherers.mapConcurrent(PARALLEL_WRITES, file -> {
-                layout.write(io, table, file);
-                return file;
-            })).forEach(_ -> {});
+            numbers.stream()
+                    .gather(Gatherers.mapConcurrent(PARALLEL_WRITES, file -> {
+                        layout.write(io, table, file);
+                        return file;
+                    }))
+                    .forEach(_ -> {});
         }
         long rows = operation == Operation.COMPACTION
                 ? files.stream().mapToLong(DataFile::recordCount).sum()
                 : Layout.ROWS_PER_FILE;
         return new Written(
-                numbers.stream().map(file -> layout.dataFile(table, file, partition, rows, output.statistics())).toList(),
+                numbers.stream()
+                        .map(file -> layout.dataFile(table, file, partition, rows, output.statistics()))
+                        .toList(),
                 writeDeletes(io, Layout.file(id, numbers.size()), output.statistics()));
     }
 
@@ -150,9 +163,10 @@ static final Written NOTHING = new Written(List.of(), List.of());
             return List.of(layout.writeVector(io, table, file, target, Math.min(deleted + 1, target.recordCount())));
         }
         layout.write(io, table, file);
-        return List.of(operation == Operation.DELETE
-                ? layout.positionDeletes(table, file, files.getFirst())
-                : layout.equalityDeletes(table, file, partition, statistics));
+        return List.of(
+                operation == Operation.DELETE
+                        ? layout.positionDeletes(table, file, files.getFirst())
+                        : layout.equalityDeletes(table, file, partition, statistics));
     }
 
     private SnapshotUpdate<?> snapshotUpdate(Table target, Written written) {

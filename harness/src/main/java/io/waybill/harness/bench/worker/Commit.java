@@ -1,13 +1,13 @@
 package io.waybill.harness.bench.worker;
 
-import io.waybill.harness.bench.workload.Group.Output;
-import io.waybill.harness.bench.worker.Change.Written;
 import io.waybill.harness.bench.client.Client;
 import io.waybill.harness.bench.client.Client.Need;
 import io.waybill.harness.bench.client.Interruption;
 import io.waybill.harness.bench.client.Witness;
 import io.waybill.harness.bench.log.Event.Effect;
+import io.waybill.harness.bench.worker.Change.Written;
 import io.waybill.harness.bench.workload.Arrival;
+import io.waybill.harness.bench.workload.Group.Output;
 import io.waybill.harness.bench.workload.Layout;
 import io.waybill.harness.bench.workload.Operation;
 import io.waybill.harness.bench.workload.Retry;
@@ -27,18 +27,24 @@ final class Commit implements Errand {
     private final Stage stage;
     private final Client client;
     private final Arrival arrival;
-private final Output output;
+    private final Output output;
     private final RandomGenerator random;
     private final List<Part> parts = new ArrayList<>();
     private final Map<Integer, List<Long>> strictBases = new HashMap<>();
     private @Nullable Table planned;
 
-    Commit(Stage stage, Client client, Arrival arrival, Output output, Map<String, String> summary, RandomGenerator random) {
+    Commit(
+            Stage stage,
+            Client client,
+            Arrival arrival,
+            Output output,
+            Map<String, String> summary,
+            RandomGenerator random) {
         this.stage = stage;
         this.client = client;
         this.arrival = arrival;
         this.output = output;
-this.random = random;
+        this.random = random;
         for (int table : arrival.tables()) {
             Change change = new Change(
                     stage.layout(), arrival.id(), arrival.operation(), table, random.nextInt(Layout.PARTITIONS));
@@ -50,7 +56,8 @@ this.random = random;
     public void run() {
         plan();
         if (operation().addsSnapshot()) {
-            parts.replaceAll(part -> new Part(part.witness(), part.change(), part.change().write(stage.io(), output)));
+            parts.replaceAll(part ->
+                    new Part(part.witness(), part.change(), part.change().write(stage.io(), output)));
         }
         stage.clock().sleepUntil(arrival.dueMicros());
         try {
@@ -103,7 +110,9 @@ this.random = random;
                     planned != null ? planned : open(part),
                     table -> part.change()
                             .commitTo(
-                                    table, part.written(), update -> client.tune(part.witness().labelled(update))));
+                                    table,
+                                    part.written(),
+                                    update -> client.tune(part.witness().labelled(update))));
         }
     }
 

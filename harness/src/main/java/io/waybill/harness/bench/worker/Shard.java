@@ -3,11 +3,13 @@ package io.waybill.harness.bench.worker;
 import static java.util.Objects.requireNonNull;
 
 import io.waybill.harness.bench.check.FileFollower;
+import io.waybill.harness.bench.check.Listings;
 import io.waybill.harness.bench.client.Attempts;
 import io.waybill.harness.bench.client.Client;
 import io.waybill.harness.bench.client.Freshness;
 import io.waybill.harness.bench.client.Interruption;
 import io.waybill.harness.bench.log.Event;
+import io.waybill.harness.bench.log.Event.Effect;
 import io.waybill.harness.bench.log.Event.Result;
 import io.waybill.harness.bench.log.Findings;
 import io.waybill.harness.bench.log.Progress;
@@ -20,10 +22,13 @@ import io.waybill.harness.bench.workload.Run;
 import io.waybill.harness.bench.workload.Schedule;
 import io.waybill.harness.bench.workload.Workload;
 import java.time.Duration;
+import java.util.List;
 import java.util.OptionalLong;
+import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
@@ -54,6 +59,8 @@ public final class Shard implements Runnable {
     private final ExecutorService operations = Executors.newVirtualThreadPerTaskExecutor();
     private final Starter starter;
     private final FileFollower follower;
+    private final Listings listings;
+    private final List<Queue<Effect>> droppable;
 
     public Shard(Run run, Crew crew, RunClock clock, Pace pace, Consumer<Event> log, Findings breaches) {
         this.pace = pace;
@@ -65,6 +72,10 @@ public final class Shard implements Runnable {
         this.log = log;
         this.starter = new Starter(operations, pace.closed() ? Integer.MAX_VALUE : pace.mostInFlight());
         this.follower = new FileFollower(crew.io(), breaches, duplicates);
+        this.listings = new Listings(crew.layout(), breaches);
+        this.droppable = workload.groups().stream()
+                .<Queue<Effect>>map(_ -> new ConcurrentLinkedQueue<>())
+                .toList();
     }
 
     /** Returns once the last operation and the last late duplicate have ended. */
@@ -157,12 +168,21 @@ public final class Shard implements Runnable {
         }
         Errand errand = switch (arrival.operation()) {
             case LOAD -> new Load(stage, client, arrival.tables().getFirst());
+            case LIST, CREATE, DROP ->
+                NamespaceErrand.of(
+                        stage.layout(),
+                        listings,
+                        crew.sessionOf(arrival.group()),
+                        arrival,
+                        droppable.get(arrival.group()));
             case OLD_RETRY -> OldRetry.draw(stage, run, crew.sessionOf(arrival.group()), arrival, random);
             default ->
                 new Commit(
                         stage,
                         client,
-                        arrival, workload.groups().get(arrival.group()).output(), EngineSummaries.of(run, workload.groups().get(arrival.group()), arrival),
+                        arrival,
+                        workload.groups().get(arrival.group()).output(),
+                        EngineSummaries.of(run, workload.groups().get(arrival.group()), arrival),
                         random);
         };
         Result result = attempt(arrival, errand, attempts);
@@ -189,7 +209,7 @@ public final class Shard implements Runnable {
         }
         try {
             admission.run(
-                    arrival.tables(),
+                    arrival.operation().isOnNamespace() ? List.of() : arrival.tables(),
                     run.runsStock(workload.groups().get(arrival.group())),
                     attempts,
                     () -> attempts.govern(errand));
@@ -210,6 +230,10 @@ public final class Shard implements Runnable {
 
     private void record(Event event) {
         log.accept(event);
+        listings.learn(event);
+        if (event.operation() == Operation.CREATE && event.done()) {
+            droppable.get(event.group()).addAll(event.effects());
+        }
         if (!run.counts(event.group())) {
             return;
         }

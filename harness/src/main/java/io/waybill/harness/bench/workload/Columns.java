@@ -31,7 +31,9 @@ final class Columns {
         return new Schema(IntStream.rangeClosed(1, columns)
                 .mapToObj(id -> id == PARTITION
                         ? NestedField.required(id, Layout.PARTITION_COLUMN, Types.IntegerType.get())
-                        : NestedField.optional(id, "column_" + id,
+                        : NestedField.optional(
+                                id,
+                                "column_" + id,
                                 nested && id % 3 == 0 ? nestedType(id / 3, columns + 2 * id) : primitive(id)))
                 .toList());
     }

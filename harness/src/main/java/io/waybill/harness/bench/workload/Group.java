@@ -14,7 +14,8 @@ public record Group(
         double shiftSeconds,
         List<Phase> rate,
         SortedMap<Operation, Double> mix,
-        Habits habits, Output output) {
+        Habits habits,
+        Output output) {
 
     public enum Engine {
         BATCH,
@@ -55,12 +56,17 @@ public record Group(
     }
 
     /**
- * How a worker logs in and retries, and how often it loses a reply.
- *
- * @param principal empty for the one that set the run up
- */
+     * How a worker logs in and retries, and how often it loses a reply.
+     *
+     * @param principal empty for the one that set the run up
+     */
     public record Habits(
-            Retry retry, long timeoutMillis, double dropChance, double lateDuplicateSeconds, double restartChance, String principal) {
+            Retry retry,
+            long timeoutMillis,
+            double dropChance,
+            double lateDuplicateSeconds,
+            double restartChance,
+            String principal) {
         /** For requests that are no part of the load, and should simply get through. */
         public static final Habits PATIENT = new Habits(Retry.EXPONENTIAL_JITTER, 120_000, 0, 0, 0, "");
     }
@@ -72,7 +78,7 @@ public record Group(
     /** One more worker, who does a share of this group's rate with a client that nothing disturbs or helps. */
     Group sample(Client unaided, double share) {
         SortedMap<Operation, Double> operations = new TreeMap<>(mix);
-        operations.remove(Operation.OLD_RETRY);
+        operations.keySet().removeIf(operation -> operation == Operation.OLD_RETRY || operation.isOnNamespace());
         operations.putIfAbsent(Operation.LOAD, Double.MIN_NORMAL);
         return new Group(
                 engine,
@@ -83,7 +89,8 @@ public record Group(
                 shiftSeconds,
                 scaled(share).rate(),
                 operations,
-                new Habits(Retry.NONE, habits.timeoutMillis(), 0, 0, 0, habits.principal()), output);
+                new Habits(Retry.NONE, habits.timeoutMillis(), 0, 0, 0, habits.principal()),
+                output);
     }
 
     Group scaled(double factor) {
@@ -91,6 +98,15 @@ public record Group(
                 .map(phase -> new Phase(phase.fromSeconds(), phase.perSecond() * factor))
                 .toList();
         return new Group(
-                engine, Workload.scaled(count, factor), client, tables, zipf, shiftSeconds, phases, mix, habits, output);
+                engine,
+                Workload.scaled(count, factor),
+                client,
+                tables,
+                zipf,
+                shiftSeconds,
+                phases,
+                mix,
+                habits,
+                output);
     }
 }

@@ -1,19 +1,16 @@
 package io.waybill.harness.bench.workload;
 
-import org.apache.iceberg.deletes.BaseDVFileWriter;
-import org.apache.iceberg.deletes.DVFileWriter;
-import org.apache.iceberg.PartitionData;
-import org.apache.iceberg.StructLike;
-import org.apache.iceberg.Metrics;
-import java.util.stream.LongStream;
-import java.io.UncheckedIOException;
-import java.io.IOException;
-import java.util.HashMap;
-import com.google.common.collect.Interners;
 import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
+import com.google.common.collect.LinkedHashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Multisets;
 import io.waybill.harness.bench.workload.Workload.Range;
 import io.waybill.harness.bench.workload.Workload.TableSet;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -23,21 +20,25 @@ import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.FileMetadata;
+import org.apache.iceberg.Metrics;
+import org.apache.iceberg.PartitionData;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SortOrder;
+import org.apache.iceberg.StructLike;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.deletes.BaseDVFileWriter;
+import org.apache.iceberg.deletes.DVFileWriter;
 import org.apache.iceberg.io.FileIO;
-import org.apache.iceberg.types.Type;
-import org.apache.iceberg.types.Types;
-import org.apache.iceberg.types.Types.NestedField;
 
 /**
  * A run's tables, numbered from 0 in the order of their sets, and the names of their files.
@@ -52,34 +53,60 @@ public final class Layout {
     private static final byte[] CONTENT = new byte[64];
     private static final PartitionSpec SPEC = spec(Columns.schema(1, false));
 
-/** Above the number of any operation. */
-private static final long NEXT_FILE = 1L << 53;
+    /** Above the number of any operation. */
+    private static final long NEXT_FILE = 1L << 53;
 
     private record Definition(int columns, int format, boolean nested) {}
 
-private record Shape(int set, Definition definition, int snapshots) {}
+    private record Shape(int set, Definition definition, int snapshots, Namespace namespace) {}
 
     private final List<String> setNames;
     private final List<Shape> shapes = new ArrayList<>();
     private final Map<Definition, TableMetadata> blanks = new ConcurrentHashMap<>();
-    private final String namespace;
+    private final Multiset<Namespace> namespaces = LinkedHashMultiset.create();
     private final String root;
     private final Map<String, String> properties;
 
     public Layout(Workload workload, String namespace, String root, Map<String, String> properties) {
         this.setNames = workload.sets().stream().map(TableSet::name).toList();
-        this.namespace = namespace;
+
         this.root = root;
         this.properties = properties;
         RandomGenerator random = new SplittableRandom(workload.seed());
-Interner<Definition> definitions = Interners.newStrongInterner();
+        Interner<Definition> definitions = Interners.newStrongInterner();
         for (int index = 0; index < setNames.size(); index++) {
             TableSet set = workload.sets().get(index);
+            List<Namespace> homes = namespaces(namespace, index, Math.min(set.namespaces(), set.count()));
             for (int n = 0; n < set.count(); n++) {
+                Namespace home = homes.get(n % homes.size());
+                namespaces.add(home);
                 Definition definition = new Definition(logUniform(set.columns(), random), set.format(), set.nested());
- shapes.add(new Shape(index, definitions.intern(definition), logUniform(set.snapshots(), random)));
+                shapes.add(new Shape(index, definitions.intern(definition), logUniform(set.snapshots(), random), home));
             }
         }
+    }
+
+    /** Several lie within the run's own, so that one grant covers them. */
+    private static List<Namespace> namespaces(String run, int set, int count) {
+        return count == 1
+                ? List.of(Namespace.of(run))
+                : IntStream.range(0, count)
+                        .mapToObj(n -> Namespace.of(run, "s" + set + "_" + n))
+                        .toList();
+    }
+
+    /** Each namespace, once for every table that starts in it. */
+    public Multiset<Namespace> namespaces() {
+        return Multisets.unmodifiableMultiset(namespaces);
+    }
+
+    public Namespace namespaceOf(int table) {
+        return shapes.get(table).namespace();
+    }
+
+    /** The name of the table that a {@link Operation#CREATE} makes. */
+    public static String createdBy(long operation) {
+        return "c" + operation;
     }
 
     public int size() {
@@ -129,7 +156,8 @@ Interner<Definition> definitions = Interners.newStrongInterner();
 
     /** Roughly the size of the table's metadata at the start. */
     public int startingBytes(int table) {
-        return 800 * startingSnapshots(table) + 70 * shapes.get(table).definition().columns();
+        return 800 * startingSnapshots(table)
+                + 70 * shapes.get(table).definition().columns();
     }
 
     /** Does some work for every table: many small ones at once, and as many big ones as fit in memory. */
@@ -154,7 +182,7 @@ Interner<Definition> definitions = Interners.newStrongInterner();
     }
 
     public TableIdentifier name(int table) {
-        return name(namespace, table);
+        return TableIdentifier.of(namespaceOf(table), "t" + table);
     }
 
     public static TableIdentifier name(String namespace, int table) {
@@ -187,16 +215,16 @@ Interner<Definition> definitions = Interners.newStrongInterner();
     /** All tables start with the same files, so that set-up need not write a million of them. */
     public String path(int table, long file) {
         return path(table, file, FileFormat.PARQUET);
- }
+    }
 
- private String path(int table, long file, FileFormat format) {
- return format.addExtension((file < PARTITIONS ? root + "/shared" : location(table)) + "/data/" + file);
- }
+    private String path(int table, long file, FileFormat format) {
+        return format.addExtension((file < PARTITIONS ? root + "/shared" : location(table)) + "/data/" + file);
+    }
 
- /** The number of an operation's file, counted from 0: its data files, and then its delete file. */
- public static long file(long operation, int index) {
- return operation + index * NEXT_FILE;
- }
+    /** The number of an operation's file, counted from 0: its data files, and then its delete file. */
+    public static long file(long operation, int index) {
+        return operation + index * NEXT_FILE;
+    }
 
     public static long fileOf(String path) {
         return Long.parseLong(path, path.lastIndexOf('/') + 1, path.lastIndexOf('.'), 10);
@@ -221,7 +249,10 @@ Interner<Definition> definitions = Interners.newStrongInterner();
                 .withFormat(FileFormat.PARQUET)
                 .withPartition(partition(partition))
                 .withFileSizeInBytes(CONTENT.length)
-                .withMetrics(statistics ? Columns.statistics(blank(table).schema(), file, partition, rows) : new Metrics(rows))
+                .withMetrics(
+                        statistics
+                                ? Columns.statistics(blank(table).schema(), file, partition, rows)
+                                : new Metrics(rows))
                 .build();
     }
 
@@ -238,15 +269,17 @@ Interner<Definition> definitions = Interners.newStrongInterner();
         int key = Columns.key(schema);
         return deletes(table, file, partition(partition))
                 .ofEqualityDeletes(key)
-                .withMetrics(statistics
-                        ? Columns.statistics(new Schema(schema.findField(key)), file, partition, ROWS_PER_FILE)
-                        : new Metrics(ROWS_PER_FILE))
+                .withMetrics(
+                        statistics
+                                ? Columns.statistics(new Schema(schema.findField(key)), file, partition, ROWS_PER_FILE)
+                                : new Metrics(ROWS_PER_FILE))
                 .build();
     }
 
     /** Writes a real deletion vector of a file's first rows. */
     public DeleteFile writeVector(FileIO io, int table, long file, DataFile target, long rows) {
-        DVFileWriter writer = new BaseDVFileWriter(() -> io.newOutputFile(path(table, file, FileFormat.PUFFIN)), _ -> null);
+        DVFileWriter writer =
+                new BaseDVFileWriter(() -> io.newOutputFile(path(table, file, FileFormat.PUFFIN)), _ -> null);
         try (writer) {
             LongStream.range(0, rows).forEach(row -> writer.delete(target.location(), row, SPEC, target.partition()));
         } catch (IOException e) {

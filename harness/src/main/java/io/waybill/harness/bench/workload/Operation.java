@@ -13,13 +13,20 @@ public enum Operation {
     MULTI_TABLE,
     LOAD,
     OLD_RETRY,
- UPSERT;
+    UPSERT,
+    LIST,
+    CREATE,
+    DROP;
 
     /** An {@link #EXPIRE} leaves snapshots younger than this. */
     public static final Duration NEVER_EXPIRED = Duration.ofSeconds(10);
 
     public boolean isCommit() {
-        return this != LOAD && this != OLD_RETRY;
+        return this != LOAD && this != OLD_RETRY && !isOnNamespace();
+    }
+
+    public boolean isOnNamespace() {
+        return this == LIST || this == CREATE || this == DROP;
     }
 
     public boolean addsSnapshot() {

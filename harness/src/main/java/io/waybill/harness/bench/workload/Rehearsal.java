@@ -12,7 +12,7 @@ import java.util.List;
  * their code compiled; five cold JVMs that meet it at once starve their compilers and never catch up.
  */
 public final class Rehearsal {
-    
+
     private static final double FULL_RATE = 8_000;
 
     private Rehearsal() {}
@@ -23,9 +23,15 @@ public final class Rehearsal {
     }
 
     public static Workload of(Workload workload, double seconds) {
-        TableSet tables = new TableSet("rehearsal", 500, new Range(30, 30), new Range(20, 20),
- workload.sets().stream().mapToInt(TableSet::format).max().orElseThrow(), workload.sets().stream().anyMatch(TableSet::nested));
- double rate = Math.max(1_500, workload.peakRate()) / workload.groups().size();
+        TableSet tables = new TableSet(
+                "rehearsal",
+                500,
+                new Range(30, 30),
+                new Range(20, 20),
+                workload.sets().stream().mapToInt(TableSet::format).max().orElseThrow(),
+                workload.sets().stream().anyMatch(TableSet::nested),
+                1);
+        double rate = Math.max(1_500, workload.peakRate()) / workload.groups().size();
         List<Group> groups = workload.groups().stream()
                 .map(group -> new Group(
                         group.engine(),
@@ -36,7 +42,14 @@ public final class Rehearsal {
                         1,
                         List.of(new Phase(0, rate / group.output().files())),
                         group.mix(),
-                        new Habits(Retry.IMMEDIATE, 10_000, 0.01, 0.1, 0, group.habits().principal()), group.output()))
+                        new Habits(
+                                Retry.IMMEDIATE,
+                                10_000,
+                                0.01,
+                                0.1,
+                                0,
+                                group.habits().principal()),
+                        group.output()))
                 .toList();
         return new Workload(workload.seed(), seconds, 0, BlobLatency.NONE, 0, List.of(tables), groups, List.of());
     }

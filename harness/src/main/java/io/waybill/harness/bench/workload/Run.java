@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.io.FileIO;
 import org.jspecify.annotations.Nullable;
 
@@ -39,24 +38,24 @@ public record Run(
         @Nullable Run rehearsal) {
 
     /**
- * The catalog under test, and the Iceberg properties with which clients reach it and its files.
- *
- * @param tokens by the workload's names for its principals
- */
- public record Target(List<URI> uris, boolean waybill, Map<String, String> properties, Map<String, String> tokens) {
- public Target(List<URI> uris, boolean waybill, Map<String, String> properties) {
- this(uris, waybill, properties, Map.of());
- }
+     * The catalog under test, and the Iceberg properties with which clients reach it and its files.
+     *
+     * @param tokens by the workload's names for its principals
+     */
+    public record Target(List<URI> uris, boolean waybill, Map<String, String> properties, Map<String, String> tokens) {
+        public Target(List<URI> uris, boolean waybill, Map<String, String> properties) {
+            this(uris, waybill, properties, Map.of());
+        }
 
- /** A copy of the properties, with the worker's own token if it has one. */
- public Map<String, String> propertiesFor(Habits worker) {
- Map<String, String> own = new HashMap<>(properties);
- if (tokens.containsKey(worker.principal())) {
- own.put("token", tokens.get(worker.principal()));
- }
- return own;
- }
- }
+        /** A copy of the properties, with the worker's own token if it has one. */
+        public Map<String, String> propertiesFor(Habits worker) {
+            Map<String, String> own = new HashMap<>(properties);
+            if (tokens.containsKey(worker.principal())) {
+                own.put("token", tokens.get(worker.principal()));
+            }
+            return own;
+        }
+    }
 
     private static final double REAL_SHARE = 0.05;
     private static final double REAL_RATE = 3;
@@ -84,7 +83,7 @@ public record Run(
         if (workload.groups().stream().anyMatch(this::runsStock)) {
             return workload;
         }
-        TableSet set = new TableSet(namespace, 1, new Range(30, 30), new Range(20, 20), 2, false);
+        TableSet set = new TableSet(namespace, 1, new Range(30, 30), new Range(20, 20), 2, false, 1);
         Group group = new Group(
                 Group.Engine.NOTEBOOK,
                 1,
@@ -94,7 +93,8 @@ public record Run(
                 0,
                 List.of(new Phase(0, REAL_RATE)),
                 new TreeMap<>(Map.of(Operation.APPEND, 1.0, Operation.LOAD, 1.0)),
-                new Habits(Retry.EXPONENTIAL, 5_000, 0, 0, 0, ""), Group.Output.PLAIN);
+                new Habits(Retry.EXPONENTIAL, 5_000, 0, 0, 0, ""),
+                Group.Output.PLAIN);
         return workload.plus(List.of(set), List.of(group));
     }
 

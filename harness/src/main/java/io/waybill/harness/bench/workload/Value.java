@@ -1,14 +1,14 @@
 package io.waybill.harness.bench.workload;
 
-import java.util.function.Function;
-import java.util.stream.Stream;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Ascii;
 import io.waybill.cli.Failure;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A JSON value that knows where in the file it stands, so that a complaint can name the place. */
 record Value(JsonNode node, String path) {
@@ -18,12 +18,13 @@ record Value(JsonNode node, String path) {
 
     /** Checks that this is an object with exactly these fields. */
     void expectFields(String... fields) {
- expectFields(List.of(), fields);
- }
+        expectFields(List.of(), fields);
+    }
 
- /** The same, where it may also have optional ones. */
- void expectFields(List<String> optional, String... required) {
- List<String> known = Stream.concat(Stream.of(required), optional.stream()).toList();
+    /** The same, where it may also have optional ones. */
+    void expectFields(List<String> optional, String... required) {
+        List<String> known =
+                Stream.concat(Stream.of(required), optional.stream()).toList();
         for (String name : names()) {
             if (!known.contains(name)) {
                 throw get(name).wrong("is not a known field; the fields are " + String.join(", ", known));
@@ -37,21 +38,21 @@ record Value(JsonNode node, String path) {
     }
 
     /** An optional field's value. */
- <T> T or(T absent, Function<Value, T> read) {
- return node.isMissingNode() ? absent : read.apply(this);
- }
+    <T> T or(T absent, Function<Value, T> read) {
+        return node.isMissingNode() ? absent : read.apply(this);
+    }
 
- String word() {
- expect(node.isTextual() && node.textValue().matches("\\w{1,40}"), "1 to 40 letters, digits or underscores");
- return node.textValue();
- }
+    String word() {
+        expect(node.isTextual() && node.textValue().matches("\\w{1,40}"), "1 to 40 letters, digits or underscores");
+        return node.textValue();
+    }
 
- boolean flag() {
- expect(node.isBoolean(), "true or false");
- return node.booleanValue();
- }
+    boolean flag() {
+        expect(node.isBoolean(), "true or false");
+        return node.booleanValue();
+    }
 
- List<String> names() {
+    List<String> names() {
         expect(node.isObject(), "an object");
         return node.properties().stream().map(field -> field.getKey()).toList();
     }

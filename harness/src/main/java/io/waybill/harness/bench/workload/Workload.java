@@ -21,7 +21,8 @@ public record Workload(
 
     public record Range(int min, int max) {}
 
-    public record TableSet(String name, int count, Range columns, Range snapshots, int format, boolean nested) {}
+    public record TableSet(
+            String name, int count, Range columns, Range snapshots, int format, boolean nested, int namespaces) {}
 
     public record Fault(double atSeconds, double forSeconds, Action action, Target target) {
         public enum Action {
@@ -66,8 +67,14 @@ public record Workload(
                 blobLatency,
                 Math.round(existingKeys * Math.min(1, factor)),
                 sets.stream()
-                        .map(set ->
-                                new TableSet(set.name(), scaled(set.count(), factor), set.columns(), set.snapshots(), set.format(), set.nested()))
+                        .map(set -> new TableSet(
+                                set.name(),
+                                scaled(set.count(), factor),
+                                set.columns(),
+                                set.snapshots(),
+                                set.format(),
+                                set.nested(),
+                                set.namespaces()))
                         .toList(),
                 groups.stream().map(group -> group.scaled(factor)).toList(),
                 faults);
@@ -87,10 +94,14 @@ public record Workload(
     }
 
     public List<String> principals() {
- return groups.stream().map(group -> group.habits().principal()).filter(name -> !name.isEmpty()).distinct().toList();
- }
+        return groups.stream()
+                .map(group -> group.habits().principal())
+                .filter(name -> !name.isEmpty())
+                .distinct()
+                .toList();
+    }
 
- public long tableCount() {
+    public long tableCount() {
         return sets.stream().mapToLong(TableSet::count).sum();
     }
 

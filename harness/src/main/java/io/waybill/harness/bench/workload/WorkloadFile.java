@@ -1,6 +1,5 @@
 package io.waybill.harness.bench.workload;
 
-import io.waybill.harness.bench.workload.Group.Output;
 import com.fasterxml.jackson.core.JsonLocation;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadFeature;
@@ -10,6 +9,7 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.waybill.cli.Failure;
 import io.waybill.harness.bench.workload.Group.Habits;
+import io.waybill.harness.bench.workload.Group.Output;
 import io.waybill.harness.bench.workload.Group.Phase;
 import io.waybill.harness.bench.workload.Workload.BlobLatency;
 import io.waybill.harness.bench.workload.Workload.Fault;
@@ -91,12 +91,15 @@ public final class WorkloadFile {
     }
 
     private static TableSet set(String name, Value set) {
-        set.expectFields(List.of("format", "nested"), "count", "columns", "snapshots");
+        set.expectFields(List.of("format", "nested", "namespaces"), "count", "columns", "snapshots");
         return new TableSet(
                 name,
                 (int) set.get("count").whole(1, MOST_TABLES),
                 range(set.get("columns"), 1, 100_000),
-                range(set.get("snapshots"), 0, 1_000_000), set.get("format").or(2, format -> (int) format.whole(2, 3)), set.get("nested").or(false, Value::flag));
+                range(set.get("snapshots"), 0, 1_000_000),
+                set.get("format").or(2, format -> (int) format.whole(2, 3)),
+                set.get("nested").or(false, Value::flag),
+                set.get("namespaces").or(1, count -> (int) count.whole(1, MOST_TABLES)));
     }
 
     private static Range range(Value range, int least, int most) {
@@ -106,7 +109,8 @@ public final class WorkloadFile {
     }
 
     private static Group group(Value group, List<String> setNames) {
-        group.expectFields(List.of("files", "statistics", "principal"),
+        group.expectFields(
+                List.of("files", "statistics", "principal"),
                 "engine",
                 "count",
                 "client",
@@ -138,8 +142,11 @@ public final class WorkloadFile {
                         group.get("timeout_ms").whole(1, 3_600_000),
                         group.get("drop_p").number(0, 1),
                         group.get("late_duplicate_s").number(0, DAY_SECONDS),
-                        group.get("restart_p").number(0, 1), group.get("principal").or("", Value::word)), new Output(
- group.get("files").or(1, files -> (int) files.whole(1, Output.MOST_FILES)), group.get("statistics").or(false, Value::flag)));
+                        group.get("restart_p").number(0, 1),
+                        group.get("principal").or("", Value::word)),
+                new Output(
+                        group.get("files").or(1, files -> (int) files.whole(1, Output.MOST_FILES)),
+                        group.get("statistics").or(false, Value::flag)));
     }
 
     private static List<Phase> phases(Value rate) {

@@ -1,8 +1,5 @@
 package io.waybill.harness.bench.check;
 
-import java.util.Map;
-import io.waybill.harness.bench.workload.Layout;
-import io.waybill.harness.bench.workload.Group.Output;
 import static io.waybill.harness.bench.workload.Operation.APPEND;
 import static io.waybill.harness.bench.workload.Operation.COMPACTION;
 import static io.waybill.harness.bench.workload.Operation.DELETE;
@@ -17,9 +14,12 @@ import io.waybill.harness.bench.log.Breach;
 import io.waybill.harness.bench.log.Event;
 import io.waybill.harness.bench.log.Event.Effect;
 import io.waybill.harness.bench.log.Event.Result;
+import io.waybill.harness.bench.workload.Group.Output;
+import io.waybill.harness.bench.workload.Layout;
 import io.waybill.harness.bench.workload.Operation;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -29,49 +29,48 @@ class TableCheckTest {
     private final List<Link> chain = new ArrayList<>();
     private List<Long> bases = List.of();
     private long micros;
-private Output output = Output.PLAIN;
-private Map<Integer, Long> oldestData = Map.of();
-private boolean vectors;
+    private Output output = Output.PLAIN;
+    private Map<Integer, Long> oldestData = Map.of();
+    private boolean vectors;
 
-@Test
-void aCommitOfManyFilesLandsWholeOrNotAtAll() {
-output = new Output(2, false);
-long second = Layout.file(101, 1);
-tell(APPEND, 101, Result.GAVE_UP, true, 0, 0);
+    @Test
+    void aCommitOfManyFilesLandsWholeOrNotAtAll() {
+        output = new Output(2, false);
+        long second = Layout.file(101, 1);
+        tell(APPEND, 101, Result.GAVE_UP, true, 0, 0);
 
-assertThat(breaches()).isEmpty();
-assertThat(breaches(101L, second)).isEmpty();
-assertThat(breaches(101L)).containsExactly(Breach.LOST);
-assertThat(breaches(second)).containsExactly(Breach.LOST);
-}
+        assertThat(breaches()).isEmpty();
+        assertThat(breaches(101L, second)).isEmpty();
+        assertThat(breaches(101L)).containsExactly(Breach.LOST);
+        assertThat(breaches(second)).containsExactly(Breach.LOST);
+    }
 
-@Test
-void equalityDeletesStayWhileTheirPartitionHasOlderData() {
-land(APPEND, 101, 0);
-land(Operation.UPSERT, 102, 0);
-oldestData = Map.of(0, 1L);
-assertThat(breaches(101L, 102L, Layout.file(102, 1))).isEmpty();
-assertThat(breaches(101L, 102L)).containsExactly(Breach.LOST);
+    @Test
+    void equalityDeletesStayWhileTheirPartitionHasOlderData() {
+        land(APPEND, 101, 0);
+        land(Operation.UPSERT, 102, 0);
+        oldestData = Map.of(0, 1L);
+        assertThat(breaches(101L, 102L, Layout.file(102, 1))).isEmpty();
+        assertThat(breaches(101L, 102L)).containsExactly(Breach.LOST);
 
-land(COMPACTION, 103, 2, 101L);
-oldestData = Map.of(0, 2L);
-assertThat(breaches(102L, 103L)).isEmpty();
-}
+        land(COMPACTION, 103, 2, 101L);
+        oldestData = Map.of(0, 2L);
+        assertThat(breaches(102L, 103L)).isEmpty();
+    }
 
-@Test
-void aVectorMustReplaceTheLatestOneOfItsFile() {
-vectors = true;
-land(APPEND, 101, 0);
-land(DELETE, 102, 1, 101L);
-land(DELETE, 103, 2, 101L, 102L);
-assertThat(breaches(101L, 103L)).isEmpty();
-assertThat(breaches(101L, 102L, 103L)).containsExactly(Breach.APPLIED_TWICE);
-assertThat(breaches(101L)).containsOnly(Breach.LOST);
+    @Test
+    void aVectorMustReplaceTheLatestOneOfItsFile() {
+        vectors = true;
+        land(APPEND, 101, 0);
+        land(DELETE, 102, 1, 101L);
+        land(DELETE, 103, 2, 101L, 102L);
+        assertThat(breaches(101L, 103L)).isEmpty();
+        assertThat(breaches(101L, 102L, 103L)).containsExactly(Breach.APPLIED_TWICE);
+        assertThat(breaches(101L)).containsOnly(Breach.LOST);
 
-land(DELETE, 104, 2, 101L, 102L);
-assertThat(breaches(101L, 103L, 104L)).containsExactly(Breach.APPLIED_THOUGH_INVALID);
-}
-
+        land(DELETE, 104, 2, 101L, 102L);
+        assertThat(breaches(101L, 103L, 104L)).containsExactly(Breach.APPLIED_THOUGH_INVALID);
+    }
 
     @Test
     void acceptsAHistoryWhoseFilesWereRewrittenAndWhoseSnapshotsExpired() {
@@ -249,13 +248,15 @@ assertThat(breaches(101L, 103L, 104L)).containsExactly(Breach.APPLIED_THOUGH_INV
                         1,
                         0,
                         List.of(effect)),
-                effect, 1, output.filesOf(operation)));
+                effect,
+                1,
+                output.filesOf(operation)));
     }
 
     private List<Breach> breaches(Long... live) {
         long last = chain.isEmpty() ? 0 : chain.getFirst().sequence();
-        FinalTable table =
-                new FinalTable(chain, chain.size(), last, ImmutableMultiset.copyOf(live), Set.of(), List.of(), oldestData, vectors);
+        FinalTable table = new FinalTable(
+                chain, chain.size(), last, ImmutableMultiset.copyOf(live), Set.of(), List.of(), oldestData, vectors);
         List<Breach> found = new ArrayList<>();
         TableCheck check = new TableCheck(table, deeds, (breach, _) -> found.add(breach));
         check.run(false);

@@ -1,6 +1,5 @@
 package io.waybill.harness.bench.worker;
 
-import io.waybill.harness.bench.workload.Group.Output;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -20,6 +19,7 @@ import io.waybill.harness.bench.setup.Warehouse;
 import io.waybill.harness.bench.worker.Wiretap.Heard;
 import io.waybill.harness.bench.workload.Arrival;
 import io.waybill.harness.bench.workload.Group.Habits;
+import io.waybill.harness.bench.workload.Group.Output;
 import io.waybill.harness.bench.workload.Layout;
 import io.waybill.harness.bench.workload.Mode;
 import io.waybill.harness.bench.workload.Operation;
@@ -127,7 +127,8 @@ class StandInTest {
         new Commit(
                         stage,
                         client,
-                        new Arrival(id, 0, 0, operation, List.of(tables), 0, id), Output.PLAIN,
+                        new Arrival(id, 0, 0, operation, List.of(tables), 0, id),
+                        Output.PLAIN,
                         Map.of(),
                         new SplittableRandom(id))
                 .run();
