@@ -160,6 +160,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [Counting a node's work by kind of request](counting-work.md)
 - [A benchmark that cannot be fooled](referee.md)
 - [A load generator that shares its cores with the system](load-generator.md)
+- [Making the generator send unlike commits](unlike-commits.md)
 - [The baseline](baseline.md)
 - [Fewer wake-ups for a busy node](batching.md)
 - [What a backlog wastes](congestion-collapse.md)
