@@ -59,8 +59,20 @@ catalog then also parses the files' JSON and writes their manifest. Neither was 
 
 Next comes any row delta through our client, with its load: 2.3 times the reads of its append, and three more GETs. Statistics, nested types and format 3 add no read, write or request.
 
+Four later runs appended through our client to 1,000 new tables of one namespace, on a fresh cluster each, with about 145 commits counted:
+
+| For each append | Ledger reads | Writes | Forwards | MB allocated | PUT |
+| --- | --- | --- | --- | --- | --- |
+| Alone | 134 | 14.2 | 0 | 2.1 | 11.7 |
+| As a principal with `write` | 45 | 11.7 | 0 | 2.1 | 10.8 |
+| With one listing | 37 | 11.5 | 0 | 2.2 | 11.8 |
+| With one create | 132 | 21.7 | 0.7 | 2.7 | 15.8 |
+
+These say little. The plain run read three times as much as two that did more, perhaps because background work on the new tables fell into its window.
+A listing of 1,000 names plainly does not count a read for each. Drops were run and checked, but not counted alone.
+
 ## What went wrong
 
 The first run of `unlike-commits.json` shared eight busy cores with a test suite, and collapsed: 475 operations gave up, most of them stock deletes and upserts.
 No promise was broken. It also listed 24 deletes that failed with Iceberg's "Snapshot is not an ancestor", from all kinds of client. The likely cause is that they were
-over 10 s late, so that the workload's own expiries had removed their base. That was not traced.
+over 10 s late, so that the workload's own expiries had removed their base. That was not traced. At `--scale 0.3`, after a rehearsal, nobody gave up and nothing failed.
