@@ -6,6 +6,7 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import io.waybill.catalog.names.Managed;
+import io.waybill.tables.state.ShownProperties;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -33,6 +34,7 @@ class RandomUpkeepTest {
     private static final String WINDOW = "waybill.history.window";
     private static final int STEPS = 100;
     private static long deletions;
+    private static long expiriesBesideTheCatalogs;
 
     /** Far enough behind that Iceberg's clock, which dates snapshots, is never in the catalog's past. */
     private final TestCatalog catalog = new TestCatalog(Duration.ofDays(-2 * STEPS));
@@ -57,15 +59,16 @@ class RandomUpkeepTest {
             new Step("respell", table -> addExisting(table, "s3a:")),
             new Step("roll back", this::rollBack),
             new Step("tag", this::toggleTag),
-            new Step("expire", this::expire),
+            new Step("expire", _ -> expire()),
             new Step("manage", table -> set(table, Managed.PROPERTY, random.nextInt(4) > 0)),
             new Step("window", this::changeWindow),
             new Step("register", _ -> registerAgain()),
             new Step("undrop", _ -> dropAndUndrop()));
 
     @AfterAll
-    static void someRunsDeletedFiles() {
+    static void someRunsDeletedFilesAndSomeExpiredBesideTheCatalog() {
         assertThat(deletions).isPositive();
+        assertThat(expiriesBesideTheCatalogs).isPositive();
     }
 
     static IntStream seeds() {
@@ -182,20 +185,29 @@ class RandomUpkeepTest {
         }
     }
 
-    private void expire(Table table) {
-        if ("false".equalsIgnoreCase(table.properties().get(TableProperties.GC_ENABLED))) {
-            return; // As the catalog shows it while snapshots are hidden.
+    /** By a client that heeds {@code gc.enabled=false} only while snapshots are hidden, so it expires managed tables too. */
+    private void expire() {
+        if (load(name).properties().containsKey(ShownProperties.PARTIAL)) {
+            return;
         }
+        catalog.clientsMissShownProperties = true;
+        Table table = load(name);
+        boolean isManaged = Boolean.parseBoolean(table.properties().get(Managed.PROPERTY));
+        int before = snapshotsOf(table).size();
         table.expireSnapshots()
                 .expireOlderThan(Long.MAX_VALUE)
                 .retainLast(1 + random.nextInt(3))
                 .deleteWith(location -> {
                     // A managed table's engines are not let delete.
-                    if (!Boolean.parseBoolean(table.properties().get(Managed.PROPERTY))) {
+                    if (!isManaged) {
                         catalog.io.deleteFile(objectOf(location));
                     }
                 })
                 .commit();
+        catalog.clientsMissShownProperties = false;
+        if (isManaged && snapshotsOf(table).size() < before) {
+            expiriesBesideTheCatalogs++;
+        }
     }
 
     private void registerAgain() {

@@ -12,6 +12,8 @@ import org.apache.iceberg.Table;
 import org.apache.iceberg.TableUtil;
 import org.apache.iceberg.Transaction;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** On format 3, a stock Flink sink's upserts need all of history. Only an expiry that would stop them is refused. */
 class StockUpsertsTest {
@@ -57,8 +59,10 @@ class StockUpsertsTest {
         assertExpires();
     }
 
-    @Test
-    void itLandsAfterTheRemedyThatItsRefusalNames() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void itLandsAfterTheRemedyThatItsRefusalNames(boolean catalogGoesOnExpiring) {
+        catalog.clientsMissShownProperties = catalogGoesOnExpiring;
         startSink(3);
         table.updateProperties()
                 .set("waybill.expire.enabled", "true")
@@ -67,7 +71,9 @@ class StockUpsertsTest {
         catalog.advance(Duration.ofSeconds(30));
         catalog.owner.sweep(_ -> true);
         table.newAppend().commit();
-        table.updateProperties().remove("waybill.expire.enabled").commit();
+        if (!catalogGoesOnExpiring) {
+            table.updateProperties().remove("waybill.expire.enabled").commit();
+        }
 
         assertExpires();
     }

@@ -15,6 +15,7 @@ import io.waybill.catalog.simulation.Attempt.Answer;
 import io.waybill.catalog.simulation.Truth.State;
 import io.waybill.protocol.Headers;
 import io.waybill.protocol.Problem;
+import io.waybill.tables.cleanup.Retention;
 import io.waybill.tables.state.ShownProperties;
 import java.time.Duration;
 import java.util.List;
@@ -38,7 +39,7 @@ final class ReplyChecker {
     }
 
     /** @param sentAt the log's last index when the load was sent */
-    void loaded(String name, int sentAt, Reply reply) {
+    void loaded(Operation operation, String name, int sentAt, Reply reply) {
         if (!isFinal(reply)) {
             return;
         }
@@ -65,6 +66,12 @@ final class ReplyChecker {
                 name,
                 sentAt,
                 shown.json());
+        NO_MISSING_FILE.check(
+                operation != Operation.LOAD_TABLE
+                        || !shown.metadata().propertyAsBoolean(Retention.ENABLED, false)
+                        || !shown.metadata().propertyAsBoolean("gc.enabled", true),
+                "a stock client may clean up %s, which the catalog expires",
+                name);
         checkMetadataFile(body);
         Optional<String> missing = world.lake.missingFrom(shown);
         NO_MISSING_FILE.check(missing.isEmpty(), "a load of %s names %s, which is missing", name, missing);

@@ -77,6 +77,9 @@ record Version(String name, long id, JsonNode json, TableMetadata metadata) {
 
     /** Whether a reply shows this version: whole, or as its window allows. */
     boolean isShownAs(Version shown) {
+        if (!shown.showsOnlyTheBanOnGc()) {
+            return false;
+        }
         ObjectNode rest = shown.json.deepCopy();
         rest.set("properties", JsonUtil.mapper().valueToTree(ShownProperties.ownOf(shown.metadata)));
         if (!shown.metadata.properties().containsKey(ShownProperties.PARTIAL)) {
@@ -102,6 +105,11 @@ record Version(String name, long id, JsonNode json, TableMetadata metadata) {
                 && log.equals(wholeLog.subList(Math.max(0, wholeLog.size() - log.size()), wholeLog.size()))
                 && log.stream()
                         .allMatch(entry -> shown.metadata.snapshot(entry.get(ID).asLong()) != null);
+    }
+
+    /** A simulated table has no reason to be shown any other property. */
+    private boolean showsOnlyTheBanOnGc() {
+        return metadata.property(ShownProperties.MARKER, "gc.enabled=false").matches("gc\\.enabled=(false|FALSE)");
     }
 
     private List<JsonNode> list(String name) {

@@ -3,6 +3,7 @@ package io.waybill.harness.faults;
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.waybill.cli.Await;
 import io.waybill.cli.ClusterPlan;
 import io.waybill.cli.Failure;
 import io.waybill.cli.LocalCluster;
@@ -37,6 +38,9 @@ import java.util.function.Consumer;
 
 /** One run: load, faults, a last round of retries, and the check. */
 record FaultRun(long seed, int rate, PrintWriter progress) {
+    /** A short run may end before a stock expiry has found anything that the catalog's has left, so its load goes on. */
+    private static final Duration EXPIRY_WAIT = Duration.ofMinutes(3);
+
     /** Nodes that restart every few seconds would spend most of their CPU on the optimizing compiler. */
     static ClusterPlan plan(Path dir, PlantedBug bug) {
         return FaultyNode.plan(dir, bug).jvmOptions("-XX:TieredStopAtLevel=1", "-Xmx1g");
@@ -77,6 +81,10 @@ record FaultRun(long seed, int rate, PrintWriter progress) {
                 Load load = new Load(network, proxy, history, seed, rate);
                 try {
                     faults.accept(network, history);
+                    if (!Await.until(EXPIRY_WAIT, () -> load.racingExpiries().contains(Load.REMOVED_SNAPSHOTS))) {
+                        history.violations()
+                                .add(Promise.ENOUGH_LOAD.broken("no stock expiry took snapshots beside the catalog's"));
+                    }
                 } catch (Failure e) {
                     progress.println(e.getMessage());
                     history.violations().add(Promise.RECOVERS.broken("%s", e.getMessage()));
@@ -86,13 +94,13 @@ record FaultRun(long seed, int rate, PrintWriter progress) {
                 // With no majority, each of thousands of requests in doubt would be repeated for a minute.
                 if (!network.settle(Message.of("GET", "/v1/namespaces")).settled()) {
                     history.violations().add(Promise.RECOVERS.broken("no node answers, so nothing else was checked"));
-                    return new Report(history, List.copyOf(history.violations()), load.failures());
+                    return new Report(history, List.copyOf(history.violations()), load.failures(), load.racingExpiries());
                 }
                 network.finish();
                 List<Violation> violations = Checker.check(history, load.readTables(proxy));
                 LoadCheck.check(history, Load.WRITERS, faultCount, violations::add);
                 compareReplicas(network, violations::add);
-                return new Report(history, violations, load.failures());
+                return new Report(history, violations, load.failures(), load.racingExpiries());
             }
         }
     }

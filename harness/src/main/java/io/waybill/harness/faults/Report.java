@@ -19,7 +19,7 @@ import java.util.TreeMap;
 import org.apache.iceberg.util.JsonUtil;
 
 /** What a run did and found. */
-record Report(History history, List<Violation> violations, Multiset<String> failures) {
+record Report(History history, List<Violation> violations, Multiset<String> failures, Multiset<String> racingExpiries) {
     private static final int EXAMPLES = 3;
 
     /** Writes the evidence, one JSON object a line. */
@@ -46,6 +46,7 @@ record Report(History history, List<Violation> violations, Multiset<String> fail
         history.writes().stream()
                 .collect(groupingBy(Write::writer, TreeMap::new, groupingBy(Write::belief, TreeMap::new, counting())))
                 .forEach((writer, beliefs) -> text.append("%-26s %s%n".formatted(writer, beliefs)));
+        text.append("%-26s %s%n".formatted("Racing stock expiries", racingExpiries));
         text.append("%-26s %s%n%n".formatted("Ended before a commit", failures));
         for (Promise promise : Promise.values()) {
             List<Violation> broken =

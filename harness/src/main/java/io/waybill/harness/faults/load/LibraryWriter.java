@@ -60,7 +60,12 @@ record LibraryWriter(String client, Catalog catalog, Site site, String name, Ran
 
     /** Removes old snapshots, and deletes the files that only they named. */
     void expire() {
-        load().expireSnapshots()
+        Table table = load();
+        if (Heedless.wouldMissSomething(table)) {
+            site.racingExpiries().add("begun");
+            table = Heedless.viewOf(table, () -> site.racingExpiries().add(Load.REMOVED_SNAPSHOTS));
+        }
+        table.expireSnapshots()
                 .expireOlderThan(System.currentTimeMillis() - KEPT_HISTORY.toMillis())
                 .retainLast(20)
                 .planWith(RowFiles.THIS_THREAD)

@@ -54,6 +54,8 @@ public final class Load {
             "append endpoint",
             "restarted engine");
 
+    public static final String REMOVED_SNAPSHOTS = "removed snapshots";
+
     private static final int MAX_IN_FLIGHT = 400;
 
     static {
@@ -74,7 +76,7 @@ public final class Load {
 
     /** Creates the tables, in a namespace of their own, and starts. */
     public Load(Network network, Proxy proxy, History history, long seed, int rate) {
-        site = new Site("faults" + System.currentTimeMillis(), network, history, new AtomicLong());
+        site = new Site("faults" + System.currentTimeMillis(), network, history, new AtomicLong(), ConcurrentHashMultiset.create());
         administrator = new Administrator(site);
         String doors = network.nodes().stream()
                 .map(node -> proxy.doorTo(node).toString())
@@ -98,6 +100,11 @@ public final class Load {
     /** The exceptions that ended operations before their commits, which faults are bound to cause. */
     public Multiset<String> failures() {
         return failures;
+    }
+
+    /** How many stock expiries began on tables that the catalog expires too, and how many of them {@link #REMOVED_SNAPSHOTS}. */
+    public Multiset<String> racingExpiries() {
+        return site.racingExpiries();
     }
 
     public FinalState readTables(Proxy proxy) {

@@ -1,5 +1,6 @@
 package io.waybill.harness.faults.load;
 
+import com.google.common.collect.Multiset;
 import io.waybill.harness.faults.history.History;
 import io.waybill.harness.faults.history.Recorder;
 import io.waybill.harness.faults.history.Write;
@@ -10,7 +11,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.apache.iceberg.catalog.TableIdentifier;
 
 /** What all the clients of a run share. */
-record Site(String namespace, Network network, History history, AtomicLong rowCount) {
+record Site(String namespace, Network network, History history, AtomicLong rowCount, Multiset<String> racingExpiries) {
     static final List<String> TABLES =
             List.of("strict1", "strict2", "strict3", Recorder.REBASED + 1, Recorder.REBASED + 2, Recorder.REBASED + 3);
 
