@@ -50,6 +50,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [Building a version without waiting under its lock](building-without-waiting.md)
 - [Fewer waits for storage](waiting-for-storage.md)
 - [Guessing a standard commit's manifests](guessed-manifests.md)
+- [Bounding merged manifests by entries, and why it was not done](manifest-size.md)
 - [Lending tables to transactions](loans.md)
 - [Validated commits](validated-commits.md)
 

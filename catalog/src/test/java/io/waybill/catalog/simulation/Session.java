@@ -37,7 +37,8 @@ final class Session {
     Version load(String name, Operation operation) {
         Reply reply = untilFinal(List.of(name), () -> {
             int sentAt = world.log.lastIndex();
-            return cluster.send(Requests.read(operation, name, client), seen -> checker.loaded(operation, name, sentAt, seen));
+            return cluster.send(
+                    Requests.read(operation, name, client), seen -> checker.loaded(operation, name, sentAt, seen));
         });
         if (reply.status() == 422 && Json.of(reply).toString().contains("give up the older snapshots")) {
             world.accepted.add(name);

@@ -94,7 +94,8 @@ record FaultRun(long seed, int rate, PrintWriter progress) {
                 // With no majority, each of thousands of requests in doubt would be repeated for a minute.
                 if (!network.settle(Message.of("GET", "/v1/namespaces")).settled()) {
                     history.violations().add(Promise.RECOVERS.broken("no node answers, so nothing else was checked"));
-                    return new Report(history, List.copyOf(history.violations()), load.failures(), load.racingExpiries());
+                    return new Report(
+                            history, List.copyOf(history.violations()), load.failures(), load.racingExpiries());
                 }
                 network.finish();
                 List<Violation> violations = Checker.check(history, load.readTables(proxy));

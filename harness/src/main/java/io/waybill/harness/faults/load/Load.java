@@ -76,7 +76,12 @@ public final class Load {
 
     /** Creates the tables, in a namespace of their own, and starts. */
     public Load(Network network, Proxy proxy, History history, long seed, int rate) {
-        site = new Site("faults" + System.currentTimeMillis(), network, history, new AtomicLong(), ConcurrentHashMultiset.create());
+        site = new Site(
+                "faults" + System.currentTimeMillis(),
+                network,
+                history,
+                new AtomicLong(),
+                ConcurrentHashMultiset.create());
         administrator = new Administrator(site);
         String doors = network.nodes().stream()
                 .map(node -> proxy.doorTo(node).toString())
