@@ -8,7 +8,7 @@ info:
 
     The standard endpoints that change something take the headers `Idempotency-Key` and `Waybill-Rebase`, and answer
     with `Waybill-Snapshot-Id`, `Waybill-Replayed` and the 422 described here. A reply that another node made names
-    that node in `Waybill-Owner`. A standard commit, and each table's change in a transaction, may have the field
+    that node in `Waybill-Owner`, and `Waybill-Node` names the one that received the request. A standard commit, and each table's change in a transaction, may have the field
     `waybill-checks`, which is described here as `Checks`. With `accept-loss=true` in its query, a register takes a stale or
     partial metadata file, and a drop leaves no last one.
 

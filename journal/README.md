@@ -89,6 +89,7 @@ Each page records one decision: the problem, the options with their numbers, and
 ## Ownership and failover
 
 - [Forwarding to the owner](forwarding.md)
+- [Sending requests straight to the owner](straight-to-the-owner.md)
 - [Deciding that an owner is gone](liveness.md)
 - [Failover in about half a second](failover.md)
 - [Slow nodes, and nodes that come back](slow-nodes.md)

@@ -35,5 +35,8 @@ public final class Headers {
     /** Reply: the node to which the request was forwarded, if it was. */
     public static final String OWNER = "Waybill-Owner";
 
+    /** Reply: the node that received the request, by which a load balancer learns where an {@link #OWNER} is. */
+    public static final String NODE = "Waybill-Node";
+
     private Headers() {}
 }

@@ -173,7 +173,7 @@ public final class Node implements AutoCloseable {
         metrics.watch(new CertificateGauges(certificates));
         audit = security.auditLog(seams.clock());
         routes = routes(cluster, new SpareKeys(ledger, seams.clock()));
-        listener = new Listener(routes, cluster.inFrontOf(access.gate()), limits);
+        listener = new Listener(config.id(), routes, cluster.inFrontOf(access.gate()), limits);
         listener.watchStatuses(metrics::countReply);
         metrics.watchMemory("working", catalog::reservedBytes);
         metrics.watchMemory("buffered", limits.buffers()::used);

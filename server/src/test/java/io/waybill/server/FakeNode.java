@@ -118,7 +118,7 @@ final class FakeNode implements Messenger, AutoCloseable {
                         null)
                 .routes());
         routes.add(Route.instant("GET /livez", Route.Access.ANYONE, _ -> Reply.noContent()));
-        int port = new Listener(routes, (route, call) -> gate.admit(route, call), limits)
+        int port = new Listener(id, routes, (route, call) -> gate.admit(route, call), limits)
                 .listen(vertx, new HttpServerOptions().setHost("127.0.0.1").setPort(0));
         uri = URI.create("http://127.0.0.1:" + port);
         liveness.start();

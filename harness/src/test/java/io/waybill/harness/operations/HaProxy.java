@@ -1,5 +1,6 @@
 package io.waybill.harness.operations;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.awaitility.Awaitility.await;
 
 import io.waybill.cli.Ports;
@@ -24,17 +25,28 @@ public final class HaProxy implements AutoCloseable {
     HaProxy(int port, List<URI> nodes, Path dir, Map<String, String> tls) throws IOException {
         uri = URI.create(nodes.getFirst().getScheme() + "://" + Ports.HOST + ":" + port);
         ProcessBuilder builder = new ProcessBuilder(
-                        Operator.program("haproxy").toString(), "-db", "-f", Operator.CHECKOUT + "/deploy/haproxy.cfg")
+                        Operator.program("haproxy").toString(), "-db", "-f", configFor(nodes, dir))
                 .redirectErrorStream(true)
                 .redirectOutput(dir.resolve("haproxy.log").toFile());
         builder.environment().putAll(tls);
         builder.environment().put("FRONT", uri.getAuthority());
-        for (int i = 0; i < 3; i++) {
+        for (int i = 0; nodes.size() == 3 && i < 3; i++) {
             builder.environment().put("NODE" + (i + 1), nodes.get(i).getAuthority());
         }
         process = builder.start();
         await().ignoreException(ConnectException.class)
                 .untilAsserted(() -> new Socket(InetAddress.ofLiteral(Ports.HOST), port).close());
+    }
+
+    private static String configFor(List<URI> nodes, Path dir) throws IOException {
+        if (nodes.size() == 3) {
+            return Operator.CHECKOUT + "/deploy/haproxy.cfg";
+        }
+        Path config = dir.resolve("haproxy.cfg");
+        ProcessBuilder maker = new ProcessBuilder(Operator.CHECKOUT + "/deploy/make-haproxy-config");
+        nodes.forEach(node -> maker.command().add(node.getAuthority()));
+        checkState(maker.redirectOutput(config.toFile()).start().onExit().join().exitValue() == 0);
+        return config.toString();
     }
 
     public URI uri() {

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.waybill.blob.BlobService;
 import io.waybill.cli.Ports;
+import io.waybill.protocol.Headers;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -18,6 +19,7 @@ import java.util.Map;
 import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.iceberg.util.JsonUtil;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -217,7 +219,27 @@ class InstallTest {
                             form,
                             proxy.uri() + "/v1/oauth/tokens")
                     .output();
-            return JsonUtil.mapper().readTree(reply).path("access_token").asText();
+            String token =
+                    JsonUtil.mapper().readTree(reply).path("access_token").asText();
+            assertLoadsReachTheirOwner(proxy.uri(), token);
+            return token;
         }
+    }
+
+    private void assertLoadsReachTheirOwner(URI proxy, String token) throws Exception {
+        String tables = proxy + "/v1/namespaces/n/tables";
+        curl(token, "--json", "{\"namespace\": [\"n\"]}", proxy + "/v1/namespaces");
+        curl(token, "--json", "{\"name\": \"t\", \"schema\": {\"type\": \"struct\", \"fields\": []}}", tables);
+        // New nodes' weights are still rising, and move the table.
+        await().atMost(Duration.ofMinutes(3))
+                .untilAsserted(() -> assertThat(curl(token, "--include", tables + "/t?load=[1-20]"))
+                        .containsIgnoringCase(Headers.NODE)
+                        .doesNotContainIgnoringCase(Headers.OWNER));
+    }
+
+    private String curl(String token, String option, String... arguments) throws Exception {
+        Stream<Object> start =
+                Stream.of(Operator.program("curl"), "-fsS", "--cacert", "ca.pem", "--oauth2-bearer", token, option);
+        return shell.run(Stream.concat(start, Stream.of(arguments)).toArray()).output();
     }
 }

@@ -14,6 +14,7 @@ import io.vertx.core.net.KeyCertOptions;
 import io.vertx.core.net.ServerSSLOptions;
 import io.vertx.core.net.impl.ConnectionBase;
 import io.waybill.catalog.Reply;
+import io.waybill.protocol.Headers;
 import io.waybill.protocol.Problem;
 import java.time.Duration;
 import java.util.List;
@@ -31,6 +32,7 @@ public final class Listener {
 
     private final List<HttpServer> servers = new CopyOnWriteArrayList<>();
     private final ConnectionLimiter connections;
+    private final CharSequence node;
     private final Routes routes;
     private final Gate gate;
     private final Limits limits;
@@ -45,7 +47,8 @@ public final class Listener {
         }
     }
 
-    public Listener(List<Route> routes, Gate gate, Limits limits) {
+    public Listener(String node, List<Route> routes, Gate gate, Limits limits) {
+        this.node = HttpHeaders.createOptimized(node);
         this.routes = new Routes(routes);
         this.gate = gate;
         this.limits = limits;
@@ -115,6 +118,7 @@ public final class Listener {
         if (draining || isOneTooMany) {
             request.response().putHeader(HttpHeaders.CONNECTION, HttpHeaders.CLOSE);
         }
+        request.response().putHeader(Headers.NODE, node);
         new Exchange(request, limits.buffers(), gate, lag).begin(routes);
     }
 

@@ -1,6 +1,7 @@
 package io.waybill.harness.bench.client;
 
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
+import static java.util.Objects.requireNonNullElse;
 
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpMethod;
@@ -13,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,7 +22,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Plays the load balancer behind a stock client's one address: a worker stays with its own node while that is ready
  * and prompt, by the checks of deploy/haproxy.cfg, and a refused connection goes straight to the next. So do the
- * requests that wait for a node when it falls silent, if HAProxy could resend them.
+ * requests that wait for a node when it falls silent, if HAProxy could resend them. Like HAProxy, it learns from replies
+ * who owns a table, and goes there unless a node is saying no to its check.
  */
 public final class Balancer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Balancer.class);
@@ -30,19 +33,25 @@ public final class Balancer implements AutoCloseable {
     private static final int MISSES_FOR_SILENCE = 2;
     private static final int RESEND_LIMIT = 120_000;
 
+    private static final Pattern OWNED =
+            Pattern.compile("v1/(namespaces/[^/]+/tables/[^/]+(/append|/changes)?|transactions/(commit|append))");
+
     private record Waiter(URI node, CompletableFuture<Void> cut) {}
 
     private final List<URI> nodes;
     private final Set<URI> down = ConcurrentHashMap.newKeySet();
     private final Set<URI> slow = ConcurrentHashMap.newKeySet();
     private final Set<Waiter> waiting = ConcurrentHashMap.newKeySet();
+    private final Set<String> refusedChecks = ConcurrentHashMap.newKeySet();
+    private final Map<String, String> ownersByPath = new ConcurrentHashMap<>();
+    private final Map<String, URI> nodesById = new ConcurrentHashMap<>();
     private final Connections checks;
     private volatile boolean closed;
 
     Balancer(Vertx vertx, List<URI> nodes) {
         this.nodes = nodes;
         boolean tls = "https".equals(nodes.getFirst().getScheme());
-        this.checks = new Connections(vertx, 2, tls ? TLS_CHECK_TIMEOUT_MILLIS : CHECK_TIMEOUT_MILLIS);
+        this.checks = new Connections(vertx, 2 * nodes.size(), tls ? TLS_CHECK_TIMEOUT_MILLIS : CHECK_TIMEOUT_MILLIS);
         if (nodes.size() > 1) {
             for (URI node : nodes) {
                 Thread.startVirtualThread(() -> watch(node, "readyz", down));
@@ -58,9 +67,11 @@ public final class Balancer implements AutoCloseable {
     }
 
     /** @param request is given a node, and what completes if that node falls silent and the request is resendable */
-    <T> Reply<T> send(int worker, boolean resendable, BiFunction<URI, CompletableFuture<Void>, Reply<T>> request) {
+    <T> Reply<T> send(
+            int worker, String target, boolean resendable, BiFunction<URI, CompletableFuture<Void>, Reply<T>> request) {
+        String path = target.split("\\?", 2)[0];
         for (int left = nodes.size(); ; left--) {
-            URI node = pick(worker);
+            URI node = pick(worker, path);
             CompletableFuture<Void> cut = new CompletableFuture<>();
             Waiter waiter = new Waiter(node, cut);
             Reply<T> answer;
@@ -72,6 +83,7 @@ public final class Balancer implements AutoCloseable {
             } finally {
                 waiting.remove(waiter);
             }
+            learn(path, node, answer);
             if (answer.status() != 0
                     || !(cut.isDone() || answer.problem().contains("Connection refused"))
                     || nodes.size() == 1) {
@@ -84,7 +96,22 @@ public final class Balancer implements AutoCloseable {
         }
     }
 
-    private URI pick(int worker) {
+    private void learn(String path, URI node, Reply<?> answer) {
+        String id = answer.headers().apply(Headers.NODE);
+        if (id == null) {
+            return;
+        }
+        nodesById.put(id, node);
+        if (answer.succeeded() && OWNED.matcher(path).matches()) {
+            ownersByPath.put(path, requireNonNullElse(answer.headers().apply(Headers.OWNER), id));
+        }
+    }
+
+    private URI pick(int worker, String path) {
+        URI owner = nodesById.get(ownersByPath.getOrDefault(path, ""));
+        if (owner != null && refusedChecks.isEmpty() && !down.contains(owner)) {
+            return owner;
+        }
         URI own = nodes.get(worker % nodes.size());
         if (!down.contains(own) && !slow.contains(own)) {
             return own;
@@ -100,6 +127,11 @@ public final class Balancer implements AutoCloseable {
         while (!closed) {
             Reply<Body> reply = checks.send(HttpMethod.GET, node, check, Map.of(), null);
             misses = reply.status() == 0 ? misses + 1 : 0;
+            if (misses == 0 && !reply.isFinal()) {
+                refusedChecks.add(node + check);
+            } else {
+                refusedChecks.remove(node + check);
+            }
             if (reply.isFinal()) {
                 failing.remove(node);
             } else if (misses == 0) {

@@ -50,7 +50,10 @@ public final class Clients implements AutoCloseable {
     public void requireAnswer() {
         try (Connections connections = new Connections(vertx, 1, 30_000)) {
             Reply<Body> reply = balancer.send(
-                    0, false, (node, _) -> connections.send(HttpMethod.GET, node, "v1/config", Map.of(), null));
+                    0,
+                    "v1/config",
+                    false,
+                    (node, _) -> connections.send(HttpMethod.GET, node, "v1/config", Map.of(), null));
             if (reply.status() == 0) {
                 throw new Failure("No catalog answers at " + target.uris() + ": " + reply.problem());
             }

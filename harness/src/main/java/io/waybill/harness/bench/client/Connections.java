@@ -3,8 +3,6 @@ package io.waybill.harness.bench.client;
 import static com.google.common.util.concurrent.Uninterruptibles.tryAcquireUninterruptibly;
 import static java.util.Objects.requireNonNullElse;
 
-import com.github.benmanes.caffeine.cache.Caffeine;
-import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
@@ -30,16 +28,16 @@ final class Connections implements AutoCloseable {
     private final Context context;
     private final HttpClientAgent http;
     private final long timeoutMillis;
-    private final LoadingCache<URI, Semaphore> free;
+    private final Semaphore free;
 
-    Connections(Vertx vertx, int perNode, long timeoutMillis) {
+    /** @param atOnce the most requests to all nodes together, since a stock client has one pool, to its load balancer */
+    Connections(Vertx vertx, int atOnce, long timeoutMillis) {
         this.context = ((VertxInternal) vertx).createEventLoopContext();
         // A few event loops carry every worker, and the JDK's handshakes would fill them.
         HttpClientOptions options = new HttpClientOptions().setSslEngineOptions(new OpenSSLEngineOptions());
-        this.http =
-                vertx.createHttpClient(options.setMaxChunkSize(1 << 16), new PoolOptions().setHttp1MaxSize(perNode));
+        this.http = vertx.createHttpClient(options.setMaxChunkSize(1 << 16), new PoolOptions().setHttp1MaxSize(atOnce));
         this.timeoutMillis = timeoutMillis;
-        this.free = Caffeine.newBuilder().build(_ -> new Semaphore(perNode, true));
+        this.free = new Semaphore(atOnce, true);
     }
 
     Reply<Body> send(HttpMethod method, URI base, String path, Map<String, String> headers, @Nullable String body) {
@@ -64,13 +62,12 @@ final class Connections implements AutoCloseable {
         headers.forEach(options::putHeader);
         CompletableFuture<Reply<Body>> answer = new CompletableFuture<>();
         // As in Iceberg's client, the wait for one of the worker's own connections is no part of a request's timeout.
-        Semaphore connections = free.get(base);
-        if (!tryAcquireUninterruptibly(connections, Attempts.current().timeLeft())) {
+        if (!tryAcquireUninterruptibly(free, Attempts.current().timeLeft())) {
             return Reply.none(new TimeoutException("All the worker's connections stayed busy"));
         }
         var _ = cut.thenRun(() -> answer.complete(Reply.none(new TimeoutException("The node fell silent"))));
         context.runOnContext(_ -> exchange(options, body, answer));
-        return answer.whenComplete((_, _) -> connections.release()).join();
+        return answer.whenComplete((_, _) -> free.release()).join();
     }
 
     private void exchange(RequestOptions options, @Nullable String body, CompletableFuture<Reply<Body>> answer) {

@@ -60,7 +60,7 @@ final class GovernedRestClient extends ForwardingRestClient {
     }
 
     private <T> Supplier<Reply<T>> request(String path, Call<T> call) {
-        return () -> balancer.send(worker, false, (node, _) -> {
+        return () -> balancer.send(worker, path, false, (node, _) -> {
             Map<String, String> headers = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
             AtomicReference<ErrorResponse> failure = new AtomicReference<>();
             try {

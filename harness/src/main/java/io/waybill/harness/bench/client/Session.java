@@ -131,6 +131,7 @@ public final class Session implements AutoCloseable {
         Map<String, String> all = extraHeaders.isEmpty() ? headers : RESTUtil.merge(headers, extraHeaders);
         return balancer.send(
                 worker,
+                path,
                 Balancer.canResend(method, all, body),
                 (node, cut) -> connections.send(method, node, path, all, body, cut));
     }
