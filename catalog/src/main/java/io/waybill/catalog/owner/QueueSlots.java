@@ -25,8 +25,8 @@ final class QueueSlots {
     }
 
     /**
-     * Waits for a slot, and returns whether it got one. It gives up once no waiter has got a slot for {@code stall}, or
-     * after {@link Waits#LONGEST} in all.
+     * Waits for a slot, and returns whether it got one. It gives up once no waiter has got a slot for {@code stall}, after
+     * {@link Waits#LONGEST} in all, or when its caller has gone.
      */
     boolean take(Duration stall) {
         Waiter mine;
@@ -40,14 +40,15 @@ final class QueueSlots {
             waiting.add(mine);
             seen = moves.get();
         }
-        for (Duration waited = stall; !waits.within(stall, mine.granted); waited = waited.plus(stall)) {
+        CompletableFuture<?> over = CompletableFuture.anyOf(mine.granted, Waits.abandoned());
+        for (Duration waited = stall; !waits.within(stall, over); waited = waited.plus(stall)) {
             long now = moves.get();
             if (now == seen || waited.compareTo(Waits.LONGEST) >= 0) {
                 return !withdraw(mine);
             }
             seen = now;
         }
-        return true;
+        return !withdraw(mine);
     }
 
     synchronized void giveBack() {

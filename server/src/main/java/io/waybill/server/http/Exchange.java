@@ -2,14 +2,12 @@ package io.waybill.server.http;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.netty.util.AttributeKey;
 import io.vertx.core.Context;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerRequest;
-import io.vertx.core.net.impl.ConnectionBase;
 import io.waybill.catalog.Principal;
 import io.waybill.catalog.Reply;
 import io.waybill.ledger.UnavailableException;
@@ -34,10 +32,7 @@ final class Exchange {
     /** Only changes to the catalog are large, and a secured cluster knows who sends those. */
     private static final int MAX_OTHER_BODY = 64 << 10;
 
-    private static final AttributeKey<Boolean> USED = AttributeKey.valueOf("used");
     private static final int LONGEST_AWAY_SECONDS = 8;
-    private static final Reply SHED = Reply.error(
-            Problem.OVERLOADED, "The node cannot answer before its clients give up; this sending changed nothing");
 
     private final Context loop = Vertx.currentContext();
     private final HttpServerRequest request;
@@ -63,10 +58,6 @@ final class Exchange {
             boolean plusIsSpace = client != null && client.startsWith("Apache Iceberg");
             Routes.Match match = routes.match(request.method().name(), String.valueOf(request.path()), plusIsSpace);
             Route route = match.route();
-            if (isForTheCatalog(route) && isFirstOnItsConnection() && lag.storm.refusesNext()) {
-                reject(sendAway(SHED));
-                return;
-            }
             Call head = new Call(
                     match.variables(),
                     Urls.parameters(request.query()),
@@ -139,22 +130,14 @@ final class Exchange {
         return route.access() == Route.Access.WRITER || route.path().startsWith("/v1/namespaces");
     }
 
-    private boolean isFirstOnItsConnection() {
-        return ((ConnectionBase) request.connection()).channel().attr(USED).getAndSet(true) == null;
-    }
-
     private void dispatch(Route route, Call head) {
         if (request.response().closed()) {
-            lag.storm.noteHangUp();
             forgetBody();
             return;
         }
         // The handler holds the body until it returns, even if the client hangs up.
         request.exceptionHandler(null);
-        request.response().closeHandler(_ -> {
-            lag.storm.noteHangUp();
-            head.abandoned().complete(null);
-        });
+        request.response().closeHandler(_ -> head.abandoned().complete(null));
         body.add(piece.getBytes());
         piece = Buffer.buffer(0);
         var _ = completedFuture(head)

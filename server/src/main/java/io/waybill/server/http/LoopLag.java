@@ -11,8 +11,6 @@ final class LoopLag {
     private static final long TICK_MILLIS = 50;
     private static final long BEHIND_NANOS = Duration.ofMillis(150).toNanos();
 
-    final ReconnectStorm storm = new ReconnectStorm();
-
     private final Vertx vertx;
     private long lastTickNanos = System.nanoTime();
     private boolean lastWasLate;
@@ -35,7 +33,6 @@ final class LoopLag {
     private void tick() {
         lastWasLate = isLate();
         lastTickNanos = System.nanoTime();
-        storm.noteLoop(lastWasLate, lastTickNanos);
         vertx.setTimer(TICK_MILLIS, _ -> tick());
     }
 

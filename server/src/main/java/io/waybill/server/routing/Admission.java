@@ -5,13 +5,17 @@ import static java.util.Comparator.comparingLong;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import io.waybill.catalog.Operation;
 import io.waybill.catalog.Reply;
 import io.waybill.catalog.Request;
 import io.waybill.catalog.owner.Stages;
 import io.waybill.protocol.Problem;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Comparator;
+import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
@@ -24,12 +28,13 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The one rule by which a node takes on work: a request starts once it would run promptly, and until then waits in a line,
  * where it costs nothing. A node has one line for the {@link Loops} that receive requests, and one for the {@link Cores}
  * that serve its own tables. So work that has begun keeps its pace however much is offered, and work that waits for
- * storage or a turn holds nobody up. No rate or limit is learnt, so none outlasts a shortage. See journal/admission.md.
+ * storage or a turn holds up no other table. An owner also bounds each table's work, in {@link TableLines}. No rate or limit is learnt, so none outlasts a shortage. See journal/admission.md.
  */
 public final class Admission {
     // The lowest rank goes first. Other changes have rank 0, and a read has the number of its client's recent reads.
@@ -53,6 +58,8 @@ public final class Admission {
             comparingLong(Waiter::firstNumber).thenComparingLong(Waiter::number);
     private static final Reply REFUSAL =
             Reply.error(Problem.OVERLOADED, "The node has more work than it can do; nothing was changed");
+    private static final Reply REFUSAL_OF_RESEND = Reply.error(
+            Problem.UNAVAILABLE, "The node has more work than it can do, and another sending of this request may land");
 
     /** Given a request as it arrives, and its reply, this makes the work that completes that reply. */
     private final BiFunction<Request, CompletableFuture<Reply>, Runnable> workOf;
@@ -79,6 +86,11 @@ public final class Admission {
             new ConcurrentSkipListSet<>(comparingDouble(Waiter::rank).thenComparing(OLDEST_FIRST));
     private final NavigableSet<Waiter> byAge = new ConcurrentSkipListSet<>(OLDEST_FIRST);
 
+    /** Those that wait for their tables and not for a core are here, and in neither index. */
+    private final TableLines tables;
+    /** The changes that wait or are in service, by {@link #sendingOf}. */
+    private final Multiset<Integer> sendings = ConcurrentHashMultiset.create();
+
     private final AtomicLong arrivals = new AtomicLong();
     private final AtomicLong turns = new AtomicLong();
 
@@ -88,20 +100,29 @@ public final class Admission {
 
     private volatile long delayNanos;
 
-    private record Waiter(
+    /** @param table where it counts as in service, or null if nothing bounds it */
+    record Waiter(
             Request request,
+            TableLines.@Nullable Key table,
+            @Nullable Integer sending,
             Habits habits,
             double rank,
             long number,
             long firstNumber,
             long since,
             Runnable work,
-            CompletableFuture<Reply> reply) {}
+            CompletableFuture<Reply> reply) {
+        Waiter asReplay() {
+            TableLines.Key replays =
+                    table == null ? null : new TableLines.Key(table.namespace(), table.table(), TableLines.Kind.REPLAY);
+            return new Waiter(request, replays, sending, habits, REPLAY, number, firstNumber, since, work, reply);
+        }
+    }
 
     /**
      * An owner's line.
      *
-     * @param isReplay whether a request is decided already, which may read the disk; those are never refused
+     * @param isReplay whether a request is decided already, which may read the disk; those never get a 429
      */
     public Admission(Function<Request, Reply> catalog, Predicate<Request> isReplay, Cores cores) {
         this(cores, REPLAY, isReplay, (request, reply) -> {
@@ -122,6 +143,7 @@ public final class Admission {
         this.workOf = workOf;
         this.isReplay = request -> request.operation().mutates() && isReplay.test(request);
         this.capacity = capacity;
+        this.tables = new TableLines(capacity, waiter -> waiting.remove(waiter.number));
         this.sweptAt = capacity.nanoTime();
         this.lastReturn = sweptAt;
     }
@@ -140,7 +162,10 @@ public final class Admission {
         });
     }
 
-    /** The longest that a change, or a load which may lead to one, has now been waiting. A flood of loads does not count. */
+    /**
+     * The longest that a change, or a load which may lead to one, has now been waiting for a core. A flood of loads does
+     * not count, and neither does a full table, which would be as full on any other node.
+     */
     public Duration delay() {
         return Duration.ofNanos(waiting.isEmpty() ? 0 : delayNanos);
     }
@@ -154,10 +179,14 @@ public final class Admission {
         long number = arrivals.incrementAndGet();
         long first = Objects.requireNonNullElse(turnedAway.remove(identityOf(request)), number);
         CompletableFuture<Reply> reply = new CompletableFuture<>();
-        Waiter waiter = new Waiter(request, habits, rank, number, first, now, workOf.apply(request, reply), reply);
+        Runnable work = workOf.apply(request, reply);
+        Waiter waiter = new Waiter(request, tableOf(request), sendingOf(request), habits, rank, number, first, now, work, reply);
+        if (waiter.sending != null) {
+            sendings.add(waiter.sending);
+        }
         if (rank < lowestRankHeld
                 || request.operation() == Operation.BORROW
-                || (waiting.isEmpty() && capacity.hasRoom())) {
+                || (waiting.isEmpty() && capacity.hasRoom() && tables.tryEnter(waiter))) {
             start(waiter);
         } else {
             waiting.add(waiter.number);
@@ -168,7 +197,10 @@ public final class Admission {
         var _ = request.abandoned().thenRun(() -> {
             habits.hungUp(now, capacity.nanoTime());
             if (take(waiter)) {
-                turnAway(waiter, 1);
+                turnAway(waiter, hasTwin(waiter), 1);
+            } else if (!reply.isDone() && (delay().isPositive() || !capacity.hasRoom())) {
+                tables.noteLate(waiter);
+                tables.noteLate(waiter.asReplay());
             }
         });
         return waiter.reply;
@@ -179,6 +211,34 @@ public final class Admission {
         return request.relayed()
                 || request.operation() == Operation.COMMIT_TABLE
                 || request.operation() == Operation.COMMIT_TRANSACTION;
+    }
+
+    private boolean isOwners() {
+        return capacity instanceof Cores;
+    }
+
+    /** A loan and a relayed request serve work that is in service already. */
+    private TableLines.@Nullable Key tableOf(Request request) {
+        if (!isOwners() || request.name().isEmpty() || request.relayed() || request.operation() == Operation.BORROW) {
+            return null;
+        }
+        TableLines.Kind kind = request.operation().mutates() ? TableLines.Kind.CHANGE : TableLines.Kind.READ;
+        return new TableLines.Key(request.namespace(), request.name(), kind);
+    }
+
+    /** What all sendings of one change share, and few others do. Without a key, the catalog too knows them by the body. */
+    private @Nullable Integer sendingOf(Request request) {
+        if (!isOwners() || !request.operation().mutates()) {
+            return null;
+        }
+        String key = request.caller().key();
+        return key == null
+                ? 31 * request.name().hashCode() + Arrays.hashCode(request.body())
+                : key.strip().toLowerCase(Locale.ROOT).hashCode();
+    }
+
+    private boolean hasTwin(Waiter waiter) {
+        return waiter.sending != null && sendings.count(waiter.sending) > 1;
     }
 
     private static int identityOf(Request request) {
@@ -199,8 +259,15 @@ public final class Admission {
                 !waiting.isEmpty()
                         && capacity.hasRoom()
                         && (next = (turns.incrementAndGet() % TURNS == 0 ? byAge : byRank).pollFirst()) != null; ) {
-            if (take(next)) {
+            byRank.remove(next);
+            byAge.remove(next);
+            if (!waiting.contains(next.number) || !tables.enterOrHold(next)) {
+                continue;
+            }
+            if (waiting.remove(next.number)) {
                 start(next);
+            } else {
+                leaveTable(next);
             }
         }
         if (!waiting.isEmpty() && !isTended.getAndSet(true)) {
@@ -209,7 +276,29 @@ public final class Admission {
     }
 
     private void start(Waiter waiter) {
-        capacity.take(waiter.work, this::startNext);
+        Runnable work = () -> {
+            try {
+                waiter.work.run();
+            } finally {
+                forget(waiter);
+                leaveTable(waiter);
+            }
+        };
+        capacity.take(work, this::startNext);
+    }
+
+    /** The request that takes its place has had its turn for a core. */
+    private void leaveTable(Waiter waiter) {
+        Waiter next = tables.leave(waiter);
+        if (next != null) {
+            start(next);
+        }
+    }
+
+    private void forget(Waiter waiter) {
+        if (waiter.sending != null) {
+            sendings.remove(waiter.sending);
+        }
     }
 
     /** Runs every millisecond while any request waits. */
@@ -224,41 +313,52 @@ public final class Admission {
         }
     }
 
-    /** Refuses those who have waited long enough, and finds the replays among the newcomers. */
     private void sweep(long now) {
         long longest = 0;
         for (Waiter it : byAge) {
-            boolean readsMuch = it.rank > FEW_READS;
-            longest = Math.max(longest, readsMuch ? 0 : now - it.since);
-            long patience = readsMuch && waiting.size() > LONG_LINE ? Habits.SHORTEST_WAIT : it.habits.patience(now);
-            if (now - it.since >= patience) {
-                refuse(it, now);
-            } else if (it.since - sweptAt >= 0 && isReplay.test(it.request) && byRank.remove(it)) {
-                byRank.add(new Waiter(
-                        it.request, it.habits, REPLAY, it.number, it.firstNumber, it.since, it.work, it.reply));
-            }
+            longest = Math.max(longest, it.rank > FEW_READS ? 0 : now - it.since);
+            review(it, now);
         }
+        tables.sweep(this::start, it -> {
+            review(it, now);
+            return waiting.contains(it.number);
+        });
         delayNanos = longest;
         sweptAt = now;
     }
 
+    /** Refuses a request that has waited long enough, and finds the replays among the newcomers. */
+    private void review(Waiter it, long now) {
+        boolean isBrief = it.rank > FEW_READS && waiting.size() > LONG_LINE;
+        if (now - it.since >= (isBrief ? Habits.SHORTEST_WAIT : it.habits.patience(now))) {
+            refuse(it, now);
+        } else if (it.since - sweptAt >= 0 && it.rank != REPLAY && isReplay.test(it.request)) {
+            byRank.remove(it);
+            byRank.add(it.asReplay());
+        }
+    }
+
     /** Iceberg's client waits exactly as long as it is told, so the returns of a crowd are spread over seconds. */
     private void refuse(Waiter waiter, long now) {
+        // In this order, since a twin may be decided meanwhile.
+        boolean hasTwin = hasTwin(waiter);
         boolean isDecided = isReplay.test(waiter.request);
         if (!take(waiter)) {
             return;
-        } else if (isDecided) {
-            start(waiter);
+        } else if (isDecided && tables.tryEnter(waiter.asReplay())) {
+            start(waiter.asReplay());
             return;
         }
         long away = Math.clamp(
                 lastReturn - now + SECOND / RETURNS_PER_CORE_SECOND / capacity.count(), SECOND, LONGEST_AWAY);
         lastReturn = now + away;
-        turnAway(waiter, away / SECOND);
+        turnAway(waiter, hasTwin || isDecided, away / SECOND);
     }
 
-    private void turnAway(Waiter waiter, long seconds) {
+    /** @param mayLand by another sending, which a 429 would deny */
+    private void turnAway(Waiter waiter, boolean mayLand, long seconds) {
+        forget(waiter);
         turnedAway.put(identityOf(waiter.request), waiter.firstNumber);
-        waiter.reply.complete(REFUSAL.with("Retry-After", seconds));
+        waiter.reply.complete((mayLand ? REFUSAL_OF_RESEND : REFUSAL).with("Retry-After", seconds));
     }
 }

@@ -48,6 +48,9 @@ final class Share {
 
     private static final double BUSY_OF_MEDIAN = 0.75;
 
+    /** A node that uses this part of its cores is late in all that it does, also where no wait for a core shows. */
+    private static final double FULL_OF_OWN = 0.9;
+
     /** Nodes that have served for less are equally cold. They lag in turn, and moving tables would keep them cold. */
     private static final int COLD_SECONDS = 15;
 
@@ -103,7 +106,8 @@ final class Share {
     /** Whether the node is late because of how much work it does, as with a heavy table or after another's death. */
     private boolean isBusy(Meter.Reading cpu, List<Load> others) {
         // A run waits for a core about five times, and only the first wait can be told from the others.
-        return 5 * canary.waitForCoreNanos() >= canary.delayNanos()
+        boolean waitsForCores = 5 * canary.waitForCoreNanos() >= canary.delayNanos();
+        return (waitsForCores || cpu.used() >= FULL_OF_OWN * cpu.available())
                 && cpu.used() >= BUSY_OF_OWN * cpu.available()
                 && 1000 * cpu.used() >= BUSY_OF_MEDIAN * median(load(cpu), others, Load::millicores);
     }
