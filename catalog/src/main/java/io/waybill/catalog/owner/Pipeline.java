@@ -58,7 +58,6 @@ public final class Pipeline {
     private static final Duration MAX_RETRY_TIME = Duration.ofSeconds(20);
     private static final Duration TIME_FOR_TRANSACTION = Duration.ofSeconds(1);
 
-    static final boolean X_DROP = Boolean.getBoolean("x.drop");
     private final Ledger ledger;
     private final Warehouse warehouse;
     private final SecondNames secondNames;
@@ -165,7 +164,6 @@ public final class Pipeline {
             try (Turns.Pass pass = turns.pass(names, writer, outlooks.contains(Attempt.Outlook.DOOMED));
                     Step step = attempt.step()) {
                 attempts.add(step);
-                if (X_DROP) Waits.requireCaller();
                 Decision intended = attempt.enqueue(builds, aside);
                 if (intended == null) {
                     return null;

@@ -78,10 +78,10 @@ final class AcceptQueue extends ChannelInboundHandlerAdapter {
 
     private void wasRead(ChannelHandlerContext port) {
         unread--;
-        if (X_SMALL) port.executor().execute(() -> countOpen(port, 0));
         while (unread < mostUnread && !hosts.isEmpty()) {
             InetAddress host = hosts.firstEntry().getKey();
-            WaitingSocket newest = hosts.putLast(host, hosts.firstEntry().getValue()).getLast();
+            WaitingSocket newest =
+                    hosts.putLast(host, hosts.firstEntry().getValue()).getLast();
             remove(newest);
             if (newest.hasCaller()) {
                 pass(port, newest.resume());
@@ -119,10 +119,8 @@ final class AcceptQueue extends ChannelInboundHandlerAdapter {
     /** A node that runs out of open files halts, so beyond its limit sockets stay in the kernel's backlog. */
     private void countOpen(ChannelHandlerContext port, int change) {
         open += change;
-        port.channel().config().setAutoRead(open < mostOpen && (!X_SMALL || unread + Math.max(0, change) < mostUnread));
+        port.channel().config().setAutoRead(open < mostOpen);
     }
-
-    static final boolean X_SMALL = Boolean.getBoolean("x.small");
 
     private static void tell(ChannelHandlerContext port, Runnable news) {
         if (port.channel().isOpen()) {

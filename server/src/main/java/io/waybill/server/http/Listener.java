@@ -69,7 +69,7 @@ public final class Listener {
                 .setMaxChunkSize(64 << 10)
                 .setPerFrameWebSocketCompressionSupported(false)
                 .setPerMessageWebSocketCompressionSupported(false)
-                .setAcceptBacklog(AcceptQueue.X_SMALL ? 192 : 4096);
+                .setAcceptBacklog(4096);
         Supplier<Deployable> server = () -> _ -> {
             LoopLag lag = new LoopLag(vertx);
             return vertx.createHttpServer(options)

@@ -44,7 +44,8 @@ final class WaitingSocket extends ChannelInboundHandlerAdapter {
 
     /** Whether the other end is still open. It does not block. */
     boolean hasCaller() {
-        SocketChannel socket = (SocketChannel) ((AbstractNioChannel) channel).unsafe().ch();
+        SocketChannel socket =
+                (SocketChannel) ((AbstractNioChannel) channel).unsafe().ch();
         try {
             int read = 1;
             while (read > 0 && ahead.maxWritableBytes() > 0) {

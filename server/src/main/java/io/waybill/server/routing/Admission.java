@@ -180,7 +180,8 @@ public final class Admission {
         long first = Objects.requireNonNullElse(turnedAway.remove(identityOf(request)), number);
         CompletableFuture<Reply> reply = new CompletableFuture<>();
         Runnable work = workOf.apply(request, reply);
-        Waiter waiter = new Waiter(request, tableOf(request), sendingOf(request), habits, rank, number, first, now, work, reply);
+        Waiter waiter = new Waiter(
+                request, tableOf(request), sendingOf(request), habits, rank, number, first, now, work, reply);
         if (waiter.sending != null) {
             sendings.add(waiter.sending);
         }
@@ -334,6 +335,7 @@ public final class Admission {
             refuse(it, now);
         } else if (it.since - sweptAt >= 0 && it.rank != REPLAY && isReplay.test(it.request)) {
             byRank.remove(it);
+            byAge.add(it.asReplay()); // It is in neither index if its table was full.
             byRank.add(it.asReplay());
         }
     }

@@ -50,7 +50,7 @@ final class TableLines {
 
         boolean hasRoom() {
             int ifLate = MOST_PER_CORE_IF_LATE * capacity.count();
-            return X_OFF || (inService < MOST && (inService < ifLate || capacity.nanoTime() - lateUntil >= 0));
+            return inService < MOST && (inService < ifLate || capacity.nanoTime() - lateUntil >= 0);
         }
 
         void hold(Waiter waiter) {
@@ -75,8 +75,6 @@ final class TableLines {
             return null;
         }
     }
-
-    static final boolean X_OFF = Boolean.getBoolean("x.off");
 
     private final ConcurrentMap<Key, Line> lines = new ConcurrentHashMap<>();
     private final Capacity capacity;

@@ -154,7 +154,7 @@ class AcceptQueueTest {
             served.add(call.query().get("name"));
             return Reply.noContent();
         });
-        port = new Listener(List.of(route), new OpenGate(List.of()), limits)
+        port = new Listener("a", List.of(route), new OpenGate(List.of()), limits)
                 .listen(vertx, options.setHost("127.0.0.1").setPort(0));
         CompletableFuture<Void> stuck = new CompletableFuture<>();
         vertx.runOnContext(_ -> {
@@ -189,7 +189,8 @@ class AcceptQueueTest {
     }
 
     private static Socket send(Socket socket, String name) throws IOException {
-        socket.getOutputStream().write(("GET /note?name=" + name + " HTTP/1.1\r\nHost: 127.0.0.1\r\n\r\n").getBytes(UTF_8));
+        socket.getOutputStream()
+                .write(("GET /note?name=" + name + " HTTP/1.1\r\nHost: 127.0.0.1\r\n\r\n").getBytes(UTF_8));
         return socket;
     }
 
@@ -205,7 +206,8 @@ class AcceptQueueTest {
 
     /** Gives the node a certificate, and returns a client's context that trusts it. */
     private static SSLContext secure(HttpServerOptions options, Path store) throws Exception {
-        String keytool = Path.of(System.getProperty("java.home"), "bin", "keytool").toString();
+        String keytool =
+                Path.of(System.getProperty("java.home"), "bin", "keytool").toString();
         List<String> command = new ArrayList<>(List.of(keytool, "-keystore", store.toString(), "-storepass", PASSWORD));
         command.addAll(List.of("-genkeypair", "-keyalg", "EC", "-groupname", "secp256r1", "-dname", "CN=127.0.0.1"));
         assertThat(new ProcessBuilder(command).start().waitFor()).isZero();

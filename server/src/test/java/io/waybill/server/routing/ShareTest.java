@@ -47,6 +47,20 @@ class ShareTest {
         });
     }
 
+    /** Its loops and its requests to storage then wait for cores too, which a dry run cannot tell from a slow link. */
+    @Test
+    void aNodeThatAHotTableHasFilledKeepsHalfOfItsWeightWhereverItsDryRunsWait() {
+        forEachSeed((cluster, node) -> {
+            cluster.work = 0.3;
+            node.heavyTable = 0.93 * node.cores;
+            cluster.run(5);
+            node.extraMillis = 200;
+            cluster.run(30);
+
+            assertThat(node.lowest).isEqualTo(Share.BUSY_WEIGHT);
+        });
+    }
+
     @ParameterizedTest
     @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "SHORT_OF_CPU")
     void aNodeThatIsSlowEvenWithoutTablesTakesNoneBack(Trouble trouble) {
