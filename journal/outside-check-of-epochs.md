@@ -51,7 +51,6 @@ The deleted tests covered only deleted code, and the edited ones are as strict, 
 
 ## Left open
 
-- A drill hands out credentials that can delete, and shows no `gc.enabled=false`. Only the manual keeps a clean-up of orphans there from taking the live cluster's files.
 - A drill or a restored cluster answers 401 or 403 to a principal that it does not know, whose commit may have landed on the other cluster. Not tried.
 - After `table accept`, a table whose location is outside the warehouse loads with 400, though the refusal offers to serve it as it is.
 - A new node beside a majority of 0.4.0 names the cause only in its log. Its status calls the others unreachable, and points to `trust-disk`.

@@ -5,9 +5,12 @@ import static io.waybill.catalog.SharedWarehouse.LONG;
 import static io.waybill.catalog.SharedWarehouse.OFF;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.waybill.catalog.SharedWarehouse.Cluster;
+import io.waybill.catalog.names.Managed;
 import io.waybill.ledger.raft.archive.RestoreRequest.Fencing;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -48,6 +51,28 @@ class DrillsTest extends OnASharedWarehouse {
         TestCatalog client = drill.serve();
         assertThat(TestCatalog.text(client.get(client.owner, Operation.LOOK_UP_KEY, later, Map.of())))
                 .contains("expired");
+    }
+
+    /** An engine that looked for orphans there would take every file that the live cluster has added since. */
+    @Test
+    void itForbidsEnginesToDeleteUntilItHasAnEpoch() {
+        Cluster old = warehouse.found(BRIEF);
+        old.serve().create("unmanaged", Map.of(Managed.PROPERTY, "false"));
+        Cluster drill = warehouse.restore(old.save(), Fencing.NONE, OFF).start();
+        TestCatalog client = drill.serve();
+        Supplier<Reply> load = () -> client.get(client.owner, Operation.LOAD_TABLE, "unmanaged", Map.of());
+
+        JsonNode table = TestCatalog.json(load.get());
+        assertThat(table.at("/metadata/properties/gc.enabled").asText()).isEqualToIgnoringCase("false");
+        assertThat(table.at("/config/s3.delete-enabled").asText()).isEqualTo("false");
+
+        old.stop();
+        drill.ledger.claimEpoch(false);
+        drill.catchUp();
+
+        assertThat(TestCatalog.text(load.get()))
+                .contains("metadata-location")
+                .doesNotContain("gc.enabled", "s3.delete-enabled");
     }
 
     @Test

@@ -25,11 +25,11 @@ final class Shown {
         this.copies = new Copies(ledger);
     }
 
-    /** For every client. None knows which of a copy's files its original needs. */
+    /** For every client. None knows which of a copy's files its original needs, or which files a drill's live cluster does. */
     private ShownProperties toAll(TableState table, Inherited inherited, ShownProperties noGc) {
         return isolation(inherited)
                 .and(writeModes.of(table))
-                .and(copies.sharesFilesWithOriginal(table) ? noGc : ShownProperties.NONE);
+                .and(ledger.isDrill() || copies.sharesFilesWithOriginal(table) ? noGc : ShownProperties.NONE);
     }
 
     /** Engines read the levels from the table alone. The other level is their default. */

@@ -110,7 +110,7 @@ public final class TableReads {
         boolean refsOnly = mode.equals("refs");
         return fromNewest(request, true, table -> {
             Inherited inherited = Inherited.once(ledger.rows(), request.namespace());
-            boolean managed = isManaged(table, inherited);
+            boolean managed = forbidsDeletion(table, inherited);
             ShownProperties properties = shown.toStock(table, inherited, request.sender());
             String tag = tagOf(table, refsOnly, managed, properties);
             if (request.parameters().getOrDefault("if-none-match", "").contains(tag)) {
@@ -157,8 +157,8 @@ public final class TableReads {
                 created.gzipped());
     }
 
-    private boolean isManaged(TableState table, Inherited inherited) {
-        return new Managed(ledger.rows(), inherited).collects(table.definition());
+    private boolean forbidsDeletion(TableState table, Inherited inherited) {
+        return ledger.isDrill() || new Managed(ledger.rows(), inherited).collects(table.definition());
     }
 
     private static String configField(boolean managed) {
@@ -188,7 +188,7 @@ public final class TableReads {
             long held = tokens.versionIn(since, table.id());
             boolean lacksDefinition = tokens.lacksDefinition(since, table, properties);
             String fields = "\"token\":\"" + tokens.of(table.id(), table.head(), properties) + "\"," + sizesField(table)
-                    + configField(isManaged(table, inherited))
+                    + configField(forbidsDeletion(table, inherited))
                     + fileFields(table, windows(name).of(table.definition()));
             boolean defersSchemas =
                     maxSnapshots < Integer.MAX_VALUE && table.definition().hasManySchemas();

@@ -158,7 +158,8 @@ final class DirectoryFinder {
         if (tableId == null || placement == null) {
             throw Names.noSuchTable(name);
         }
-        boolean managed = Managed.in(name.namespace(), rows).collects(tableId);
+        // The files that a drill knows are the live cluster's to delete.
+        boolean managed = ledger.isDrill() || Managed.in(name.namespace(), rows).collects(tableId);
         String definition = TableReads.definitionOf(rows, tableId, requireNonNull(Head.read(rows, tableId)), managed);
         return byDefinition.get(
                 definition,
