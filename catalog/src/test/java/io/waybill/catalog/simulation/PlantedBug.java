@@ -92,7 +92,7 @@ enum PlantedBug {
             return bug != RECORD_THAT_MISSES_A_CHANGE
                     ? ledger.rows()
                     : new ForwardingRows(ledger.rows()) {
-                        /** Some changes get the stamp of the one before. */
+                        // Some changes get the stamp of the one before.
                         @Override
                         public long stamp(int family) {
                             long stamp = real.stamp(family);
