@@ -5,14 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.waybill.catalog.MeteredNode.Cost;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.ExpireSnapshots;
 import org.apache.iceberg.IcebergBuild;
+import org.apache.iceberg.Metrics;
 import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SchemaParser;
@@ -58,28 +64,31 @@ class CommitCostTest {
         STOCK_LOAD,
         ROW_DELTA,
         OVERWRITE,
-        EXPIRY
+        EXPIRY,
+        /** Ours, of 100 files with statistics. */
+        LARGE_APPEND
     }
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             # Table | Request      | Ledger reads | Edits | Storage reads | Storage writes | At most, KB
-            PLAIN   | OUR_APPEND   |           15 |     8 |             1 |              2 |         205
+            PLAIN   | OUR_APPEND   |           14 |     8 |             1 |              2 |         205
             PLAIN   | OUR_LOAD     |            2 |     0 |             0 |              0 |          35
-            PLAIN   | STOCK_APPEND |           18 |     9 |             3 |              1 |         330
+            PLAIN   | STOCK_APPEND |           17 |     9 |             3 |              1 |         330
             PLAIN   | STOCK_LOAD   |            2 |     0 |             0 |              0 |          25
-            PLAIN   | ROW_DELTA    |           23 |    10 |             5 |              1 |         420
-            PLAIN   | OVERWRITE    |           22 |    11 |             4 |              1 |         400
-            PLAIN   | EXPIRY       |           17 |    13 |             0 |              1 |         220
-            WIDE    | OUR_APPEND   |           15 |     8 |             1 |              2 |         285
-            WIDE    | STOCK_APPEND |           18 |     9 |             3 |              1 |         375
-            WIDE    | STOCK_LOAD   |            2 |     0 |             0 |              0 |          20
-            MANAGED | OUR_APPEND   |           15 |     8 |             1 |              2 |         200
-            MANAGED | STOCK_APPEND |           18 |     9 |             3 |              1 |         330
+            PLAIN   | ROW_DELTA    |           21 |    10 |             5 |              1 |         415
+            PLAIN   | OVERWRITE    |           21 |    11 |             4 |              1 |         400
+            PLAIN   | EXPIRY       |           17 |    13 |             0 |              1 |         225
+            WIDE    | OUR_APPEND   |           14 |     8 |             1 |              2 |         280
+            WIDE    | STOCK_APPEND |           17 |     9 |             3 |              1 |         375
+            WIDE    | STOCK_LOAD   |            2 |     0 |             0 |              0 |          25
+            WIDE    | LARGE_APPEND |          212 |   107 |           100 |              2 |        4570
+            MANAGED | OUR_APPEND   |           14 |     8 |             1 |              2 |         205
+            MANAGED | STOCK_APPEND |           17 |     9 |             3 |              1 |         330
             MANAGED | STOCK_LOAD   |            2 |     0 |             0 |              0 |          20
-            COLD    | OUR_APPEND   |           55 |     8 |             2 |              2 |         315
-            COLD    | STOCK_APPEND |           71 |     9 |             4 |              1 |         470
-            COLD    | STOCK_LOAD   |           19 |     0 |             0 |              0 |         120
+            COLD    | OUR_APPEND   |           45 |     8 |             2 |              2 |         310
+            COLD    | STOCK_APPEND |           52 |     9 |             4 |              1 |         450
+            COLD    | STOCK_LOAD   |           19 |     0 |             0 |              0 |         115
             """)
     void aRequestCostsWhatIsStated(
             Shape shape, Kind kind, int reads, int edits, int storageReads, int storageWrites, long kilobytes) {
@@ -108,6 +117,11 @@ class CommitCostTest {
                 ourLoad();
                 coolDown();
                 yield ourAppend(catalog.newFile(0));
+            }
+            case LARGE_APPEND -> {
+                ourLoad();
+                yield ourAppend(
+                        Stream.generate(this::fileWithStatistics).limit(100).toArray(DataFile[]::new));
             }
             case OUR_LOAD -> {
                 ourAppend(catalog.newFile(0));
@@ -140,7 +154,7 @@ class CommitCostTest {
                 stockAppend(catalog.newFile(0));
                 yield stockCommit(table -> table.expireSnapshots()
                         .expireSnapshotId(table.snapshots().iterator().next().snapshotId())
-                        .cleanExpiredFiles(false)
+                        .cleanupLevel(ExpireSnapshots.CleanupLevel.NONE)
                         .commit());
             }
         };
@@ -174,12 +188,27 @@ class CommitCostTest {
         return cost;
     }
 
-    private Cost ourAppend(DataFile file) {
+    private DataFile fileWithStatistics() {
+        Map<Integer, Long> counts = new TreeMap<>();
+        Map<Integer, Long> nulls = new TreeMap<>();
+        Map<Integer, ByteBuffer> bounds = new TreeMap<>();
+        for (int id = 3; id <= 30; id++) {
+            counts.put(id, 10L);
+            nulls.put(id, 0L);
+            bounds.put(id, UTF_8.encode("value " + id));
+        }
+        return DataFiles.builder(TestCatalog.SPEC)
+                .copy(catalog.newFile(0))
+                .withMetrics(new Metrics(10L, counts, counts, nulls, null, bounds, bounds))
+                .build();
+    }
+
+    private Cost ourAppend(DataFile... files) {
         return send(
                 Operation.APPEND,
                 "t",
                 Map.of("held", token),
-                TestCatalog.appendOf(file).toString());
+                TestCatalog.appendOf(files).toString());
     }
 
     private Cost stockLoad() {

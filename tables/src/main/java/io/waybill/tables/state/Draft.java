@@ -397,7 +397,15 @@ public final class Draft {
         Invariant.check(!added.containsKey(snapshot.id()), "Snapshot %d must be added only once", snapshot.id());
         byte[] json = snapshot.json();
         long ordinal = lists.add(ListKind.SNAPSHOTS, snapshot.id(), json);
-        lineage.add(snapshot, json.length, ordinal, stamp, ++snapshotsAdded, source, liveFiles, blind, principal);
+        lineage.add(
+                snapshot,
+                new Entry(ordinal, snapshot.id(), json),
+                stamp,
+                ++snapshotsAdded,
+                source,
+                liveFiles,
+                blind,
+                principal);
         raiseCounters(
                 snapshot.sequenceNumber(),
                 counter(requireNonNullElse(snapshot.firstRowId(), 0L))

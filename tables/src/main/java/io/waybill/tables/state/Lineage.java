@@ -3,6 +3,7 @@ package io.waybill.tables.state;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.base.Suppliers;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Unpacker;
 import io.waybill.tables.Receipt;
@@ -151,7 +152,7 @@ public final class Lineage {
     public @Nullable SnapshotInfo snapshot(@Nullable Long snapshotId) {
         RecentSnapshots.Recent known = snapshotId == null ? null : recent.find(snapshotId);
         if (known != null) {
-            return known.snapshot();
+            return known.snapshot().get();
         }
         Entry entry = snapshotId == null ? null : entry(snapshotId);
         return entry == null ? null : SnapshotInfo.of(entry);
@@ -159,7 +160,21 @@ public final class Lineage {
 
     @Nullable
     Entry entry(long snapshotId) {
+        RecentSnapshots.Recent known = recent.find(snapshotId);
+        return known != null ? known.entry() : entryOf(landed(snapshotId));
+    }
+
+    /** Makes a snapshot one of the recent ones, if the table has it. The rows must be at one log position. */
+    void recall(long snapshotId) {
         Landed landed = landed(snapshotId);
+        Entry entry = entryOf(landed);
+        if (landed != null && landed.retained && entry != null && entry.snapshotId() == snapshotId) {
+            recent = recent.plus(
+                    new RecentSnapshots.Recent(landed, entry, Suppliers.memoize(() -> SnapshotInfo.of(entry))));
+        }
+    }
+
+    private @Nullable Entry entryOf(@Nullable Landed landed) {
         byte[] row = landed == null ? null : rows.get(ListKind.SNAPSHOTS.key(tableId, landed.ordinal));
         return landed == null || row == null ? null : Entry.read(landed.ordinal, row);
     }
@@ -184,8 +199,7 @@ public final class Lineage {
 
     void add(
             SnapshotInfo snapshot,
-            int jsonBytes,
-            long ordinal,
+            Entry entry,
             long stamp,
             long serial,
             long source,
@@ -195,7 +209,7 @@ public final class Lineage {
         long parentId = requireNonNullElse(snapshot.parentId(), Receipt.NO_SNAPSHOT);
         Landed parent = snapshot.parentId() == null ? null : landed(parentId);
         Packer out = new Packer()
-                .number(ordinal)
+                .number(entry.ordinal())
                 .number(stamp)
                 .number(snapshot.sequenceNumber())
                 .number(serial);
@@ -216,7 +230,7 @@ public final class Lineage {
                 .number(!appends || !isBlind ? serial : parent == null ? 0 : parent.lastNonBlind);
         byte[] row = out.text(principal).pack();
         rows.put(key(snapshot.id()), row);
-        recent = recent.plus(new RecentSnapshots.Recent(decode(snapshot.id(), row, true), snapshot, jsonBytes));
+        recent = recent.plus(new RecentSnapshots.Recent(decode(snapshot.id(), row, true), entry, () -> snapshot));
     }
 
     /** Returns whether the table had the snapshot. */

@@ -2,6 +2,7 @@ package io.waybill.tables.state;
 
 import io.waybill.ledger.Family;
 import io.waybill.ledger.ForwardingRows;
+import io.waybill.ledger.KeyTag;
 import io.waybill.ledger.Rows;
 import java.util.Arrays;
 import java.util.stream.Stream;
@@ -22,7 +23,6 @@ public final class QuietRows {
     static {
         Stream.of(
                         RowKind.ADOPTED,
-                        RowKind.FOOTPRINT,
                         RowKind.FORMER_TYPES,
                         RowKind.HEAD_TAG_DUE,
                         RowKind.LEFT_SPEC,
@@ -57,7 +57,7 @@ public final class QuietRows {
 
     private static boolean isQuiet(byte[] key) {
         int kind = Family.kindOf(key);
-        return kind >= 0 && IS_QUIET[kind];
+        return kind >= 0 ? IS_QUIET[kind] : Family.of(key) == KeyTag.FOOTPRINT.value();
     }
 
     private byte @Nullable [] read(Rows rows, boolean isNote, byte[] key) {

@@ -199,13 +199,18 @@ public record TableState(
                     ? known.definition
                     : Definition.read(rows, id);
             Map<String, SnapshotRef> refs = refsIn(rows, id);
+            Lineage lineage = new Lineage(id, new Overlay(rows, List.of()));
+            SnapshotRef main = refs.get(SnapshotRef.MAIN_BRANCH);
+            if (main != null) {
+                lineage.recall(main.snapshotId());
+            }
             Map<ListKind, HistoryList> lists = new EnumMap<>(ListKind.class);
             for (ListKind kind : ListKind.values()) {
                 HistoryList extended = extended(kind);
-                lists.put(kind, extended != null ? extended : unread(kind, refs));
+                lists.put(kind, extended != null ? extended : unread(kind, refs, lineage));
             }
             Excerpt last = known == null || head.window() == null ? null : known.excerpt.get();
-            return new TableState(id, head, definition, refs, RecentSnapshots.NONE, lists, new AtomicReference<>(last));
+            return new TableState(id, head, definition, refs, lineage.recent(), lists, new AtomicReference<>(last));
         }
 
         /** The known version's list brought up to date, or null if that would be more work than it saves. */
@@ -225,8 +230,7 @@ public record TableState(
             return before.from(first, head.version()).plus(added);
         }
 
-        private HistoryList unread(ListKind kind, Map<String, SnapshotRef> refs) {
-            Lineage lineage = new Lineage(id, new Overlay(rows, List.of()));
+        private HistoryList unread(ListKind kind, Map<String, SnapshotRef> refs, Lineage lineage) {
             List<Entry> named = kind == ListKind.SNAPSHOTS
                     ? idsOf(refs).stream()
                             .map(lineage::entry)
