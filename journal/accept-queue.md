@@ -81,11 +81,14 @@ The end of a stream shows only behind its bytes, and Java has no call that peeks
 Replays used to start whatever the load, as if they were cheap, but a standard commit's reads a metadata file. They are now bounded by table too, and one that finds no room gets 503.
 So does a resend whose twin is in the line or in service. It used to get a 429, which says that nothing was changed.
 
+**Wrong guess.** We thought that commits which wait out a turn could keep its holder out only on a late table. A tester, a model, showed it on a real node at the usual bound: behind 1,200 waiting appends
+the holder was held until its turn lapsed, and got 409. So the holder now passes the bound. That came after the runs above.
+
 ## Left
 
 - A request does not carry its wait in the accept queue, so the later lines cannot count it. A deadline in `Request` would.
 - The line for cores still serves the oldest first, for half of a client's timeout, and each refusal is first forwarded to the owner.
 - Requests on connections that are already open have no bound but their number, so `LoopLag` stays. Neither have handshakes of clients that connect first and greet later.
 - A twin on another node is not seen, and neither is one by the 429s for connections and buffers. There a 429 still speaks only of its own sending.
-- While a table is late, commits that wait for another's turn can keep its holder's commit out until the turn lapses.
+- While a table is late, loads that wait for a turn can fill its bound on reads, and keep other loads out.
 - A node whose cores are full for a bad reason, such as its collector, now keeps half of its weight unless it stands still.

@@ -105,6 +105,7 @@ public final class Catalog {
     private final Decider decider;
     private final Lender lender;
     private final Borrower borrower;
+    private final Turns turns;
     private final Pipeline pipeline;
     private final TableChecks checks;
     private final TableWrites writes;
@@ -130,7 +131,7 @@ public final class Catalog {
         this.decider = new Decider(ledger, settings.maxInFlight(), new Waits(platform));
         this.lender = new Lender(platform, toOwner);
         this.borrower = new Borrower(ledger, platform, toOwner);
-        Turns turns = new Turns(ledger, borrower, platform);
+        this.turns = new Turns(ledger, borrower, platform);
         this.pipeline = new Pipeline(ledger, manifests, turns, borrower, platform, settings.cacheBytes() * 2 / 3);
         this.checks = new TableChecks(ledger, pipeline, manifests, memory, new Waits(platform));
         this.writes = new TableWrites(ledger, decider, pipeline, manifests, checks, platform.random());
@@ -199,6 +200,11 @@ public final class Catalog {
     /** Whether this node holds the outcome of the key that a request names, so that serving it is no new work. */
     public boolean isReplay(Request request) {
         return decider.isDecided(request.caller());
+    }
+
+    /** Whether the sender of a request that names a table has its turn, so that the table's other commits wait for it. */
+    public boolean hasTurn(Request request) {
+        return turns.isHeldBy(request.table(), request.caller().client());
     }
 
     /** Does this node's share of all the background work, one chore after another. */

@@ -162,7 +162,8 @@ public final class Node implements AutoCloseable {
         Platform platform = Platform.system(this::commitDelay, metrics.costs()::inherit);
         catalog = new Catalog(ledger, storage, config.catalog(), platform, this::askOwner);
         events = new Events(ledger, platform);
-        admission = new Admission(access.atOwner(metrics.atOwner(catalog::handle)), catalog::isReplay, new Cores());
+        admission = new Admission(
+                access.atOwner(metrics.atOwner(catalog::handle)), catalog::isReplay, catalog::hasTurn, new Cores());
         liveness.watchSpeed(
                 new DryRun(admission::delay, List.of(storageProbe::read, raft::awaitDisk)),
                 raft.membership()::handOver);

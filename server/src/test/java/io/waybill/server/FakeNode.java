@@ -100,6 +100,7 @@ final class FakeNode implements Messenger, AutoCloseable {
                 new Admission(
                         this::serve,
                         request -> "decided".equals(request.caller().key()),
+                        _ -> false,
                         new Cores() {
                             @Override
                             protected long runnable() {

@@ -176,6 +176,12 @@ final class Lines {
                 && line.current.wish.holder.client().equals(client);
     }
 
+    /** Whether the table's turn is one that this writer may use. */
+    synchronized boolean isHeldFor(TableIdentifier table, Writer writer) {
+        Line line = lines.get(table);
+        return line != null && line.current != null && line.current.wish.holder.covers(writer);
+    }
+
     /** Ends the client's turn, if it has it. */
     synchronized void end(TableIdentifier table, Writer writer) {
         Line line = lines.get(table);

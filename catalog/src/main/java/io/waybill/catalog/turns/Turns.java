@@ -114,6 +114,11 @@ public final class Turns {
         this.claims = new Claims(ledger, platform);
     }
 
+    /** Whether a client, or its host, has the table's turn now. */
+    public boolean isHeldBy(TableIdentifier table, String client) {
+        return lines.isHeldFor(table, new Writer(client, null, false));
+    }
+
     /**
      * Waits until a commit to these tables would spoil nobody's turn.
      *

@@ -123,9 +123,11 @@ public final class Admission {
      * An owner's line.
      *
      * @param isReplay whether a request is decided already, which may read the disk; those never get a 429
+     * @param hasTurn whether a request's sender has its table's turn
      */
-    public Admission(Function<Request, Reply> catalog, Predicate<Request> isReplay, Cores cores) {
-        this(cores, REPLAY, isReplay, (request, reply) -> {
+    public Admission(
+            Function<Request, Reply> catalog, Predicate<Request> isReplay, Predicate<Request> hasTurn, Cores cores) {
+        this(cores, REPLAY, isReplay, hasTurn, (request, reply) -> {
             Stages stages = new Stages(System::nanoTime);
             // This skips the work if the reply was cancelled, as it is when the node gives up its tables.
             return () -> {
@@ -138,12 +140,13 @@ public final class Admission {
             Capacity capacity,
             double lowestRankHeld,
             Predicate<Request> isReplay,
+            Predicate<Request> hasTurn,
             BiFunction<Request, CompletableFuture<Reply>, Runnable> workOf) {
         this.lowestRankHeld = lowestRankHeld;
         this.workOf = workOf;
         this.isReplay = request -> request.operation().mutates() && isReplay.test(request);
         this.capacity = capacity;
-        this.tables = new TableLines(capacity, waiter -> waiting.remove(waiter.number));
+        this.tables = new TableLines(capacity, hasTurn, waiter -> waiting.remove(waiter.number));
         this.sweptAt = capacity.nanoTime();
         this.lastReturn = sweptAt;
     }
@@ -154,7 +157,7 @@ public final class Admission {
      */
     public static Admission atEntry(
             Function<Request, CompletableFuture<Reply>> router, Predicate<Request> isReplay, Loops loops) {
-        return new Admission(loops, FLOOD_READS, isReplay, (request, reply) -> () -> {
+        return new Admission(loops, FLOOD_READS, isReplay, _ -> false, (request, reply) -> () -> {
             var _ = CompletableFuture.completedFuture(request)
                     .thenCompose(router)
                     .handle((answer, failure) ->

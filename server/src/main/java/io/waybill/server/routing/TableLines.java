@@ -3,6 +3,7 @@ package io.waybill.server.routing;
 import static java.util.Comparator.comparingDouble;
 import static java.util.Comparator.comparingLong;
 
+import io.waybill.catalog.Request;
 import io.waybill.server.routing.Admission.Waiter;
 import java.time.Duration;
 import java.util.Comparator;
@@ -38,6 +39,12 @@ final class TableLines {
         READ,
         CHANGE,
         REPLAY
+    }
+
+    private enum IfFull {
+        FAIL,
+        HOLD,
+        ENTER
     }
 
     record Key(Namespace namespace, String table, Kind kind) {}
@@ -78,25 +85,27 @@ final class TableLines {
 
     private final ConcurrentMap<Key, Line> lines = new ConcurrentHashMap<>();
     private final Capacity capacity;
+    private final Predicate<Request> hasTurn;
     private final Predicate<Waiter> take;
 
     /** @param take claims a held request, unless it has been started or turned away meanwhile */
-    TableLines(Capacity capacity, Predicate<Waiter> take) {
+    TableLines(Capacity capacity, Predicate<Request> hasTurn, Predicate<Waiter> take) {
+        this.hasTurn = hasTurn;
         this.capacity = capacity;
         this.take = take;
     }
 
     /** Counts a request as in service if its table has room. Each that is counted must {@link #leave}. */
     boolean tryEnter(Waiter waiter) {
-        return enter(waiter, false);
+        return enter(waiter, IfFull.FAIL);
     }
 
-    /** The same, but a request that finds no room is held. */
+    /** The same, but one that finds no room is held, unless it has the turn for which those in service may be waiting. */
     boolean enterOrHold(Waiter waiter) {
-        return enter(waiter, true);
+        return tryEnter(waiter) || enter(waiter, hasTurn.test(waiter.request()) ? IfFull.ENTER : IfFull.HOLD);
     }
 
-    private boolean enter(Waiter waiter, boolean holds) {
+    private boolean enter(Waiter waiter, IfFull ifFull) {
         Key key = waiter.table();
         if (key == null) {
             return true;
@@ -104,10 +113,10 @@ final class TableLines {
         boolean[] entered = {false};
         lines.compute(key, (_, old) -> {
             Line line = old == null ? new Line() : old;
-            entered[0] = line.hasRoom();
+            entered[0] = ifFull == IfFull.ENTER || line.hasRoom();
             if (entered[0]) {
                 line.inService++;
-            } else if (holds) {
+            } else if (ifFull == IfFull.HOLD) {
                 line.hold(waiter);
             }
             return line;

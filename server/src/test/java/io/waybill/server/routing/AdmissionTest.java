@@ -34,6 +34,7 @@ class AdmissionTest {
                 return Reply.noContent();
             },
             request -> request.name().equals("replay"),
+            _ -> false,
             core);
 
     @BeforeEach

@@ -103,7 +103,8 @@ final class ModelNode extends Cores {
 
     ModelNode(long seed) {
         random = new SplittableRandom(seed);
-        admission = new Admission(_ -> Reply.noContent(), request -> decided.contains(request.caller()), this);
+        admission =
+                new Admission(_ -> Reply.noContent(), request -> decided.contains(request.caller()), _ -> false, this);
     }
 
     void offer(Group group, int perSecond, int fromSecond, int toSecond) {

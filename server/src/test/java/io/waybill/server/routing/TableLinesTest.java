@@ -42,7 +42,10 @@ class TableLinesTest {
     private volatile boolean coreIsTaken;
 
     private final Admission admission = new Admission(
-            this::serve, request -> String.valueOf(request.caller().key()).startsWith("decided"), new Cores() {
+            this::serve,
+            request -> String.valueOf(request.caller().key()).startsWith("decided"),
+            request -> "has the turn".equals(request.caller().key()),
+            new Cores() {
                 // Returns once the work is in service, so that no two threads race.
                 @Override
                 void start(Runnable work) {
@@ -121,6 +124,16 @@ class TableLinesTest {
         end(first.get(2).request);
         assertThat(last.reply.resultNow().status()).isEqualTo(429);
         assertThat(inService).hasSize(MOST - 1).doesNotContainKey(last.request);
+    }
+
+    @Test
+    void theWriterWhoseTurnItIsPassesThoseThatFillTheTableWaitingForIt() {
+        var _ = sendMany(MOST + 1, COMMIT_TABLE);
+
+        Sent holder = send(COMMIT_TABLE, "hot", "has the turn", "");
+
+        assertThat(inService.containsKey(holder.request)).isTrue();
+        assertThat(inService.size()).isEqualTo(MOST + 1);
     }
 
     @Test
