@@ -68,8 +68,12 @@ Reads were 7% of the nodes' CPU, so removing them all could never halve it. Thei
 ## CPU was not measured
 
 Three alternating runs of the commits before and after were meant to give the nodes' CPU for a commit: a quarter of the peak with slow blobs, and the nodes' threads other than the compilers on five cores.
-I gave each run 110 s, without having timed one. Starting the nodes, creating tables and rehearsing took 55 to 71 s, and all six were stopped before their reports. So there is no timing.
+I gave each run 110 s, without having timed one. Starting the nodes, creating tables and rehearsing took 54 to 71 s, and all six were stopped before their reports. So there is no timing.
 By the shares of the profiles, I would expect a gain of 5 to 10%, and not the half that was the aim.
+
+One short run on a shared machine gave counts for the whole mix, with requests going straight to their owners too: a tenth of the peak on 801 tables, for 20 s after 27 s of warming up.
+The nodes' counters showed **42 reads and 724 KB for a commit**, with its loads, retries and background work. So both aims are missed. The nodes were still working off a backlog from their start, in which two commits gave up.
+The test's kinds of request explain only about half of those reads, and I have not found out where the rest come from.
 
 ## Options
 
