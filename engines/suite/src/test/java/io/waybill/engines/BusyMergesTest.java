@@ -15,12 +15,15 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,6 +39,7 @@ class BusyMergesTest {
     private static final Duration HELD = Duration.ofSeconds(Integer.getInteger("merges.seconds", 6));
 
     private final Processes processes = new Processes();
+    private final List<HeldMerge> held = new ArrayList<>();
     private Site site;
     private Engine spark;
     private Engine otherSpark;
@@ -56,8 +60,12 @@ class BusyMergesTest {
             return new HeldMerge(gate, outcome);
         }
 
+        void open() throws IOException {
+            Files.write(gate.resolve("open"), new byte[0]);
+        }
+
         void finish() throws IOException {
-            Files.createFile(gate.resolve("open"));
+            open();
             outcome.join();
         }
     }
@@ -75,6 +83,14 @@ class BusyMergesTest {
             try (Courier courier = new Courier(Duration.ofSeconds(10))) {
                 courier.send(site.cluster().blob().uri(), Message.of("PUT", "/_control?median-ms=25&p99-ms=150"));
             }
+        }
+    }
+
+    /** A MERGE that a failed case left waiting would keep its Spark from all later cases. */
+    @AfterEach
+    void openGates() throws IOException {
+        for (HeldMerge merge : held) {
+            merge.open();
         }
     }
 
@@ -105,7 +121,9 @@ class BusyMergesTest {
             ingest.await(HELD.dividedBy(20));
             int begun = ingest.sent();
             HeldMerge valid = HeldMerge.start(spark, name, 0);
+            held.add(valid);
             HeldMerge doomed = HeldMerge.start(otherSpark, name, 2);
+            held.add(doomed);
             ingest.await(HELD.dividedBy(2));
             DataFile conflict = Ingest.newFile(table, 2);
             table.newAppend().appendFile(conflict).commit();
