@@ -17,3 +17,8 @@ Another client dropped `side` first, so the append began a new `side` on `main`,
 
 Seed 13 with windows faulted a load's 422 after a restore. The table had lacked an old snapshot's list, so the refusal was true, but an expiry mended the table before the reply arrived.
 The checker judged every earlier version by whether the table was checked *now*. It now keeps that for each position of the log. The seed failed before that change and passed after it, on one commit of the product.
+
+## A third
+
+The checker had been told that a simulated table is shown no property but `gc.enabled=false`, since its clients send no totals. But the catalog counts the totals of a snapshot that it rebases.
+In seed 94 that was an equality delete, so the reply rightly showed merge-on-read. The checker now requires those modes exactly when main's summary counts equality deletes, and still allows nothing else.

@@ -2,18 +2,22 @@ package io.waybill.catalog.simulation;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Splitter;
 import io.waybill.protocol.Placeholders;
 import io.waybill.tables.state.ShownProperties;
 import io.waybill.tables.state.WindowRule;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotRef;
+import org.apache.iceberg.SnapshotSummary;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.exceptions.ValidationException;
 import org.apache.iceberg.util.JsonUtil;
+import org.apache.iceberg.util.PropertyUtil;
 
 /**
  * A table at one moment, as a reply or the ledger showed it and as Iceberg's parser understands that.
@@ -77,7 +81,7 @@ record Version(String name, long id, JsonNode json, TableMetadata metadata) {
 
     /** Whether a reply shows this version: whole, or as its window allows. */
     boolean isShownAs(Version shown) {
-        if (!shown.showsOnlyTheBanOnGc()) {
+        if (!shown.showsOnlyWhatItShould()) {
             return false;
         }
         ObjectNode rest = shown.json.deepCopy();
@@ -107,9 +111,21 @@ record Version(String name, long id, JsonNode json, TableMetadata metadata) {
                         .allMatch(entry -> shown.metadata.snapshot(entry.get(ID).asLong()) != null);
     }
 
-    /** A simulated table has no reason to be shown any other property. */
-    private boolean showsOnlyTheBanOnGc() {
-        return metadata.property(ShownProperties.MARKER, "gc.enabled=false").matches("gc\\.enabled=(false|FALSE)");
+    /** A simulated table may be shown the ban on gc. It is shown the modes exactly if main counts equality deletes. */
+    private boolean showsOnlyWhatItShould() {
+        Snapshot main = metadata.currentSnapshot();
+        boolean hasEqualityDeletes = main != null
+                && PropertyUtil.propertyAsLong(main.summary(), SnapshotSummary.TOTAL_EQ_DELETES_PROP, 0) > 0;
+        List<String> expected = Stream.of("delete", "merge", "update")
+                .filter(_ -> hasEqualityDeletes)
+                .map(statement -> "write." + statement + ".mode=merge-on-read")
+                .toList();
+        return Splitter.on(',')
+                .omitEmptyStrings()
+                .splitToStream(metadata.property(ShownProperties.MARKER, ""))
+                .filter(shown -> !shown.matches("gc\\.enabled=(false|FALSE)"))
+                .toList()
+                .equals(expected);
     }
 
     private List<JsonNode> list(String name) {
