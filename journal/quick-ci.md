@@ -6,7 +6,7 @@
 
 All figures here are from a 32-core machine that nine others shared, at loads of 30 to 180. Wall times say little there, so the
 guide was CPU time, which the runner now prints for each job. It leaves out processes that outlive their job's JVM, such as
-detached clusters and the engines' shared ones. Each figure is one run. **No whole run on a quiet machine was timed.**
+detached clusters and the engines' shared ones. Each figure is one run.
 
 One run of 0.5.0, in 8 slots, took 176 s to build with cold caches and about 27 minutes for its 496 jobs. None failed.
 
@@ -38,7 +38,8 @@ So 32 cores need 7.8 minutes at least, and 16 slots need 13.5. The slots were th
 A whole run from a fresh clone with the fixtures and the shared JVMs, but before the other three changes, took 36 s to build and 1,424 s for
 513 jobs, at a load of about 150 from other work. Its 15,931 s of CPU cannot be set beside the first run's: it had 17 more jobs, and the engines' tests,
 which these changes do not touch, cost 18% more. Sharing the client's cluster gained less than hoped there, since most of its JVMs took only two to four classes.
-From these figures a quiet machine should need 10 to 12 minutes. That is an estimate.
+From these figures we guessed 10 to 12 minutes for a quiet machine. With all the changes, a fresh clone and warm package caches, a run beside little other work took **13.1 minutes**: 36 s to build, and 750 s for 523 jobs with 14,977 s of CPU.
+The same at a lower priority, beside eight busy builds and a load of up to 590, took 26 minutes. Three engine classes then reached the limit of 1,200 s, and one test its own of 300 s. All four passed with cores to spare.
 
 From a fresh clone with warm caches, the queue starts after 36 s on 8 cores, so the build was left alone.
 
