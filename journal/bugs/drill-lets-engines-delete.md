@@ -4,4 +4,5 @@
 - **Fix:** a drill treats every table as one whose files engines may not delete. It shows `gc.enabled=false` and `s3.delete-enabled=false`, and its keys and signatures cannot delete. Refusing the engine's commit would not do, since a clean-up makes none.
 - **Test:** `DrillsTest.itForbidsEnginesToDeleteUntilItHasAnEpoch`, which failed before. It covers what a load shows. The keys go by the flag of managed tables, and were not tried on a drill.
   Its first form used the fixture's table, which is managed, and so showed both properties without the fix.
-- **Left:** Trino's `remove_orphan_files` with keys of its own, which heeds neither property.
+  A model that read the fix found two paths that it missed, a staged table's keys and a replayed create. Both go by the flag now, untested.
+- **Left:** a drill's keys can overwrite a file, as any writer's can. And Trino's `remove_orphan_files` with keys of its own, which heeds neither property.
