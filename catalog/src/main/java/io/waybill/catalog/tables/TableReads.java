@@ -146,7 +146,8 @@ public final class TableReads {
     public Reply configure(Reply created, Request request, Receipt receipt) {
         if (created.status() != 200
                 || request.flag(DEFINITION)
-                || !(ledger.isDrill() || Managed.in(request.namespace(), ledger.rows()).collects(receipt.tableId()))) {
+                || !(ledger.isDrill()
+                        || Managed.in(request.namespace(), ledger.rows()).collects(receipt.tableId()))) {
             return created;
         }
         Segment rest = Segment.plain(MANAGED_FIELD + "}");

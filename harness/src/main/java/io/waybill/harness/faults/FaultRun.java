@@ -79,16 +79,21 @@ record FaultRun(long seed, int rate, PrintWriter progress) {
             Network network = new Network(tap, nodes, seed);
             try (Proxy proxy = new Proxy(network)) {
                 Load load = new Load(network, proxy, history, seed, rate);
+                boolean recovered = false;
                 try {
                     faults.accept(network, history);
-                    if (!Await.until(EXPIRY_WAIT, () -> load.racingExpiries().contains(Load.REMOVED_SNAPSHOTS))) {
-                        history.violations()
-                                .add(Promise.ENOUGH_LOAD.broken("no stock expiry took snapshots beside the catalog's"));
-                    }
+                    recovered = true;
                 } catch (Failure e) {
                     progress.println(e.getMessage());
                     history.violations().add(Promise.RECOVERS.broken("%s", e.getMessage()));
                 }
+                History.Mark afterFaults = history.mark();
+                if (recovered
+                        && !Await.until(EXPIRY_WAIT, () -> load.racingExpiries().contains(Load.REMOVED_SNAPSHOTS))) {
+                    history.violations()
+                            .add(Promise.ENOUGH_LOAD.broken("no stock expiry took snapshots beside the catalog's"));
+                }
+                History.Mark afterWait = history.mark();
                 progress.println("Repeating the requests in doubt, and reading the tables.");
                 load.stop();
                 // With no majority, each of thousands of requests in doubt would be repeated for a minute.
@@ -99,7 +104,8 @@ record FaultRun(long seed, int rate, PrintWriter progress) {
                 }
                 network.finish();
                 List<Violation> violations = Checker.check(history, load.readTables(proxy));
-                LoadCheck.check(history, Load.WRITERS, faultCount, violations::add);
+                // That wait had no faults, so it says nothing of how much lands under them.
+                LoadCheck.check(history.without(afterFaults, afterWait), Load.WRITERS, faultCount, violations::add);
                 compareReplicas(network, violations::add);
                 return new Report(history, violations, load.failures(), load.racingExpiries());
             }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.collect.ObjectArrays;
 import io.waybill.cli.LocalCluster;
 import io.waybill.cli.Main;
 import io.waybill.client.WaybillCatalog;
@@ -39,14 +40,12 @@ class BenchTest {
 
     @Test
     void runsEveryOperationThroughAFaultOnAClusterOfItsOwn() throws IOException {
-        Path workload = Workloads.with(
-                folder,
-                "/existing_keys",
-                "50000",
-                "/blob_latency_ms",
-                "[1, 3]",
-                "/tables/<b>",
-                "{\"count\": 1, \"columns\": [1, 1], \"snapshots\": [0, 0]}",
+        var _ = runThroughAFault("/groups/1/tables", "[\"few\", \"<b>\"]");
+    }
+
+    @Test
+    void runsUnlikeCommitsListingsAndPrincipalsThroughAFault() throws IOException {
+        JsonNode report = runThroughAFault(
                 "/tables/three",
                 "{\"count\": 4, \"columns\": [9, 12], \"snapshots\": [2, 3], \"format\": 3, \"nested\": true, \"namespaces\": 2}",
                 "/groups/1/principal",
@@ -68,9 +67,26 @@ class BenchTest {
                 "/groups/1/statistics",
                 "true",
                 "/groups/1/tables",
-                "[\"few\", \"<b>\", \"three\"]",
-                "/faults",
-                "[{\"at_s\": 3, \"for_s\": 1, \"action\": \"kill\", \"target\": \"leader\"}]");
+                "[\"few\", \"<b>\", \"three\"]");
+
+        assertThat(report.get("errors")).noneMatch(error -> error.toString().matches(".*(40[13]|Forbidden).*"));
+        assertThat(report.at("/operations/list/namespace_operations/count").asLong())
+                .isPositive();
+    }
+
+    /** @param changes of the workload, as pairs of a pointer and its JSON */
+    private JsonNode runThroughAFault(String... changes) throws IOException {
+        String[] always = {
+            "/existing_keys",
+            "50000",
+            "/blob_latency_ms",
+            "[1, 3]",
+            "/tables/<b>",
+            "{\"count\": 1, \"columns\": [1, 1], \"snapshots\": [0, 0]}",
+            "/faults",
+            "[{\"at_s\": 3, \"for_s\": 1, \"action\": \"kill\", \"target\": \"leader\"}]"
+        };
+        Path workload = Workloads.with(folder, ObjectArrays.concat(always, changes, String.class));
         Path page = folder.resolve("report.html");
         Path scratch = folder.resolve("scratch");
 
@@ -86,9 +102,6 @@ class BenchTest {
         assertThat(report.at("/groups/1/steady_append_p99_ms").isNumber()).isTrue();
         assertThat(report.at("/operations/old_retry/old_retries/count").asLong())
                 .isPositive();
-        assertThat(report.get("errors")).noneMatch(error -> error.toString().matches(".*(40[13]|Forbidden).*"));
-        assertThat(report.at("/operations/list/namespace_operations/count").asLong())
-                .isPositive();
         assertThat(report.get("elections").asLong()).isPositive();
         assertThat(report.get("loads_followed").asLong()).isPositive();
         assertThat(report.at("/commits_through_faults/count").asLong()).isPositive();
@@ -98,6 +111,7 @@ class BenchTest {
                 .isNotEmpty();
         assertThat(Files.readString(page)).contains("kill leader", "&lt;b&gt;").doesNotContain("<b>");
         assertThat(scratch).isEmptyDirectory();
+        return report;
     }
 
     @Test

@@ -145,7 +145,8 @@ final class DirectoryFinder {
     private Found read(Rows rows, TableIdentifier name, @Nullable String shown, @Nullable String staged) {
         TableDirectories kept = staged == null ? null : TableDirectories.ofStaged(rows, name, staged, bounds);
         if (kept != null) {
-            return new Found(null, new TableDirectories(kept.own(), kept.former(), kept.managed() || ledger.isDrill()), true);
+            return new Found(
+                    null, new TableDirectories(kept.own(), kept.former(), kept.managed() || ledger.isDrill()), true);
         }
         // A swap may have landed since the owner's reply.
         Long tableId =
