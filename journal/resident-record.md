@@ -65,13 +65,57 @@ An append of 100 files with statistics for 28 columns makes 212 reads, two for e
 
 Reads were 7% of the nodes' CPU, so removing them all could never halve it. Their number was a sign of the general code around them, and that code still runs.
 
-## CPU was not measured
+## The nodes' CPU
 
-Three alternating runs of the commits before and after were meant to give the nodes' CPU for a commit: a quarter of the peak with slow blobs, and the nodes' threads other than the compilers on five cores.
-I gave each run 110 s, without having timed one. Starting the nodes, creating tables and rehearsing took 54 to 71 s, and all six were stopped before their reports. So there is no timing.
-By the shares of the profiles, I would expect a gain of 5 to 10%, and not the half that was the aim.
+The aim of half is missed: **today's commit takes about 6% less CPU than 0.5.0's**, 4.34 ms against 4.60. The shares of the profiles had suggested 5 to 10%.
 
-One short run on a shared machine gave counts for the whole mix, with requests going straight to their owners too: a tenth of the peak on 801 tables, for 20 s after 27 s of warming up.
+### Method
+
+A quarter of the peak's mix with slow blobs, on about 2,000 tables: 1,008 commits and 1,012 loads a second. The nodes have their default settings and the tables the generator's usual consent to rebase (no `--defaults`).
+The three nodes have 4 GB heaps, two carriers each, and share a few cores. Their compilers, the generator and the blob service have the rest of 16. A run rehearses for 25 s, warms up for 30 s, is pinned from the 22nd of those, and is timed for 25 s.
+CPU is the nodes' user and kernel time without their compilers, for a commit with its loads. Two such clusters ran side by side on an otherwise idle virtual machine with 32 AMD EPYC cores. The builds took turns, older first, three times.
+
+The rule was set beforehand. A run is void if its report says so, if it lands under 97% of what is offered (*behind*), if the nodes' cores are over 95% busy (*full*), or if their compilers use over a fifth as much as their other threads (*compiling*).
+
+Save the script at the end of this file as `one.py` in each checkout, and run this in each in turn. It takes about two minutes. The second argument is the nodes' number of cores.
+
+```sh
+./waybill build; python3 one.py 0 4 & python3 one.py 1 5; wait
+```
+
+Each cluster leaves its report in `cost0/r.json` or `cost1/r.json`, and beside it `u.json`: the cores that the nodes used, those that their compilers used, and those that they had. CPU for a commit is the first over `commits_per_s`.
+
+A first try gave each run 110 s, without having timed one. All six were stopped before their reports.
+
+### 0.5.0 (`f051ea10`) against `85ea02d3`
+
+Each build ran its own generator, and the newer learns tables' owners as the shipped HAProxy now does (`0366c592`). **That gain is included**, as is the cost of every rule added since 0.5.0.
+Counts are ledger reads, ledger writes, forwards and KB allocated for a commit; 0.5.0 has none. Those that gave up are commits in the timed part. No run broke a promise.
+
+| Cores | Turn | Build | Void | CPU, ms | With compilers | Cores used | Commits a second | Gave up | Append p99, ms | Load p99, ms | Storage requests | Counts |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 5 | 1 | 0.5.0 | Behind, full, compiling | 8.34 | 10.02 | 4.93 | 592 | 893 | never | 17,351 | 12.13 | |
+| 5 | 1 | `85ea02d3` | | **4.31** | 4.80 | 4.34 | 1,008 | 0 | 735 | 143 | 5.61 | 37.5; 12.9; 0.11; 625 |
+| 5 | 2 | 0.5.0 | | **4.60** | 5.06 | 4.65 | 1,011 | 0 | 705 | 128 | 5.61 | |
+| 5 | 2 | `85ea02d3` | | **4.34** | 4.79 | 4.37 | 1,008 | 0 | 628 | 100 | 5.63 | 37.3; 12.9; 0.11; 625 |
+| 5 | 3 | 0.5.0 | | **4.60** | 5.06 | 4.63 | 1,006 | 0 | 707 | 117 | 5.63 | |
+| 5 | 3 | `85ea02d3` | | **4.45** | 4.92 | 4.49 | 1,008 | 1 | 692 | 108 | 5.61 | 37.5; 12.8; 0.11; 623 |
+| 4 | 1 | 0.5.0 | Behind, full, compiling | 11.00 | 13.75 | 3.95 | 359 | 4,548 | never | never | 13.06 | |
+| 4 | 1 | `85ea02d3` | Full | 3.85 | 4.42 | 3.96 | 1,030 | 1 | 3,518 | 2,107 | 5.52 | 41.4; 12.9; 0.12; 682 |
+| 4 | 2 | 0.5.0 | Behind, full, compiling | 5.40 | 6.65 | 3.98 | 736 | 15 | 21,610 | 11,256 | 7.07 | |
+| 4 | 2 | `85ea02d3` | Full | 3.81 | 4.27 | 3.89 | 1,020 | 0 | 963 | 355 | 5.60 | 38.6; 12.9; 0.12; 630 |
+| 4 | 3 | 0.5.0 | Full | 3.85 | 4.36 | 3.89 | 1,009 | 0 | 2,888 | 1,504 | 5.50 | |
+| 4 | 3 | `85ea02d3` | Behind, full, compiling | 5.35 | 6.70 | 3.99 | 745 | 18 | 19,186 | 6,533 | 7.31 | 61.1; 15.0; 0.36; 931 |
+
+- The gain is 3 to 6%, and rests on two valid runs of 0.5.0 and three of the newer build. The p99s overlap, and storage requests are the same.
+- During 0.5.0's first turn the machine's CPUs waited 52 s for their host, against 1 to 10 s in the others. Its collapse there may be the host's doing.
+- Four cores are too few for this rate, so all of those runs are void. Where both builds kept up on four they cost the same, 3.8 to 3.9 ms, and each fell behind at least once with a quiet host. These runs show no gain in capacity.
+- The compilers still used half a core in the valid runs, so the JVMs had not quite finished.
+- One commit gave up in a valid run. That turn's errors, for both clusters, included Iceberg's "Snapshot ... is not an ancestor of ...", which 0.5.0's void runs showed too. The cause was not traced.
+
+### Counts of the whole mix
+
+The valid runs above made 37 reads and allocated 625 KB for a commit. Earlier, one short run on a shared machine gave counts for the whole mix, with requests going straight to their owners too: a tenth of the peak on 801 tables, for 20 s after 27 s of warming up.
 The nodes' counters showed **42 reads and 724 KB for a commit**, with its loads, retries and background work. So both aims are missed. The nodes were still working off a backlog from their start, in which two commits gave up.
 The test's kinds of request explain only about half of those reads, and I have not found out where the rest come from.
 
@@ -107,3 +151,38 @@ and the rows move on between a stamp and its read. A planted ledger whose stamps
 
 A table in use takes about 1.5 KB for its quiet rows and four times its last two snapshots' JSON, which count towards `cache.size`. The node's derivations have one slot for each 32 KB of `cache.size`, and
 are not counted in it. Ordinary names fill 1% more, and the longest an eighth.
+
+## The script that timed the nodes
+
+For Linux with 32 cores.
+
+```python
+import glob,json,os,subprocess as S,sys,time
+i,n=map(int,sys.argv[1:]);d=f'cost{i}';os.makedirs(d,exist_ok=True)
+w=json.load(open('workloads/peak-steady-slow-blobs.json'))
+w.update(duration_s=55,warmup_s=30);w['tables']['regular']['count']=8000
+json.dump(w,open(d+'/w.json','w'))
+c=sorted(os.sched_getaffinity(0))[16*i:16*i+16];os.sched_setaffinity(0,c)
+o='-XX:ActiveProcessorCount=2 -Djdk.virtualThreadScheduler.parallelism=2 -XX:ParallelGCThreads=2 -XX:CICompilerCount=6 -XX:-UseDynamicNumberOfCompilerThreads -Xmx4g'
+p=S.Popen(f'./waybill bench {d}/w.json --scale 0.25 --rehearse 25 --json {d}/r.json --worker-option=-Xmx6g --worker-option=-Xmn2g'.split()+['--node-option='+x for x in o.split()],stdout=S.PIPE,stderr=S.STDOUT,text=True)
+def rd(f):
+ try:return open(f).read()
+ except OSError:return ''
+def ticks(k):return sum(map(int,rd(k+'/stat').split(')')[-1].split()[11:13]))/100
+def family(q):return [q]+[x for f in glob.glob(f'/proc/{q}/task/*/children') for k in rd(f).split() for x in family(k)]
+def cpu():
+ t=j=0
+ for q in family(p.pid):
+  node='\0serve\0' in rd(f'/proc/{q}/cmdline');t+=node*ticks(f'/proc/{q}')
+  for k in glob.glob(f'/proc/{q}/task/*'):
+   jit='CompilerThre' in rd(k+'/comm');j+=node*jit*ticks(k)
+   try:os.sched_setaffinity(int(k.split('/')[-1]),c[:n] if node and not jit else c[n:])
+   except OSError:pass
+ return t-j,j,time.time()
+for l in p.stdout:
+ if 'Running for' in l:break
+else:sys.exit(l)
+time.sleep(22);cpu();time.sleep(9);a=cpu();time.sleep(24);b=cpu()
+print(p.stdout.read()[-200:]);p.wait()
+json.dump([(b[k]-a[k])/(b[2]-a[2]) for k in(0,1)]+[n],open(d+'/u.json','w'))
+```
