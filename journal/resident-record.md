@@ -67,7 +67,7 @@ Reads were 7% of the nodes' CPU, so removing them all could never halve it. Thei
 
 ## The nodes' CPU
 
-The aim of half is missed: **today's commit takes about 6% less CPU than 0.5.0's**, 4.34 ms against 4.60. The shares of the profiles had suggested 5 to 10%.
+The aim of half is missed: **a commit takes about 6% less CPU at `85ea02d3` than in 0.5.0**, 4.34 ms against 4.60. **The resident record alone gains about 2%**, which is near the noise. The shares of the profiles had suggested 5 to 10% for it.
 
 ### Method
 
@@ -113,9 +113,33 @@ Counts are ledger reads, ledger writes, forwards and KB allocated for a commit; 
 - The compilers still used half a core in the valid runs, so the JVMs had not quite finished.
 - One commit gave up in a valid run. That turn's errors, for both clusters, included Iceberg's "Snapshot ... is not an ancestor of ...", which 0.5.0's void runs showed too. The cause was not traced.
 
+### The resident record alone: `2dabee18` against `8d845bce`
+
+These are the commits just before and after "Stamps and recent snapshots" and "Fewer copies". Neither generator learns owners. The method and the rule are the same, with six cores in place of four (`one.py 0 6`). No run broke a promise.
+
+| Cores | Turn | Build | Void | CPU, ms | With compilers | Cores used | Commits a second | Gave up | Append p99, ms | Load p99, ms | Storage requests | Counts |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 5 | 1 | Before | Behind, full, compiling | 8.81 | 10.77 | 4.83 | 548 | 5,479 | never | never | 10.86 | 198.9; 16.6; 3.12; 1,511 |
+| 5 | 1 | After | | **4.55** | 5.07 | 4.59 | 1,010 | 0 | 1,116 | 407 | 5.59 | 38.4; 12.8; 1.73; 654 |
+| 5 | 2 | Before | | **4.57** | 5.07 | 4.69 | 1,028 | 0 | 1,441 | 584 | 5.60 | 103.6; 12.9; 1.76; 767 |
+| 5 | 2 | After | | **4.51** | 4.99 | 4.55 | 1,009 | 0 | 724 | 142 | 5.61 | 38.0; 12.8; 1.74; 656 |
+| 5 | 3 | Before | | **4.70** | 5.16 | 4.74 | 1,010 | 0 | 753 | 154 | 5.59 | 101.7; 12.8; 1.72; 752 |
+| 5 | 3 | After | | **4.59** | 5.04 | 4.62 | 1,008 | 0 | 774 | 122 | 5.61 | 37.6; 12.9; 1.76; 650 |
+| 6 | 1 | Before | | **5.15** | 6.01 | 5.60 | 1,088 | 12 | 18,743 | 7,512 | 6.35 | 138.4; 12.0; 2.68; 968 |
+| 6 | 1 | After | | **4.86** | 5.33 | 4.89 | 1,007 | 0 | 641 | 97 | 5.64 | 38.1; 12.9; 1.74; 650 |
+| 6 | 2 | Before | | **4.96** | 5.41 | 5.00 | 1,008 | 0 | 656 | 104 | 5.62 | 101.8; 12.8; 1.75; 748 |
+| 6 | 2 | After | | **4.86** | 5.25 | 4.90 | 1,009 | 0 | 608 | 78 | 5.65 | 37.6; 12.9; 1.74; 650 |
+| 6 | 3 | Before | | **4.90** | 5.37 | 4.94 | 1,008 | 0 | 667 | 79 | 5.63 | 102.2; 12.8; 1.70; 748 |
+| 6 | 3 | After | | **4.79** | 5.26 | 4.82 | 1,006 | 0 | 717 | 82 | 5.65 | 37.8; 12.9; 1.76; 651 |
+
+- Reads fell from 102 to 38 and allocation from 750 to 650 KB. CPU fell by 1 to 2% in each of the four pairs of the second and third turns. On five cores the ranges overlap.
+- In the first turn of the older build the machine's CPUs waited 245 s for their host, against 1 to 21 s in the others. Its run on six cores passes the rule, but was working off a backlog, so the 2% leaves it out. The rule should also have voided a run that lands far more than is offered.
+- One build costs about 6% more on six cores than on five, so compare only runs with the same cores.
+- `85ea02d3` took about 0.2 ms less than `8d845bce`, with 0.11 forwards for 1.74. That suggests that going straight to owners is the larger gain, but those two did not take turns, and other commits lie between them.
+
 ### Counts of the whole mix
 
-The valid runs above made 37 reads and allocated 625 KB for a commit. Earlier, one short run on a shared machine gave counts for the whole mix, with requests going straight to their owners too: a tenth of the peak on 801 tables, for 20 s after 27 s of warming up.
+The valid runs of `85ea02d3` made 37 reads and allocated 625 KB for a commit. Earlier, one short run on a shared machine gave counts for the whole mix, with requests going straight to their owners too: a tenth of the peak on 801 tables, for 20 s after 27 s of warming up.
 The nodes' counters showed **42 reads and 724 KB for a commit**, with its loads, retries and background work. So both aims are missed. The nodes were still working off a backlog from their start, in which two commits gave up.
 The test's kinds of request explain only about half of those reads, and I have not found out where the rest come from.
 
