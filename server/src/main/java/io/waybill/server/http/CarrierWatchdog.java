@@ -53,6 +53,7 @@ public final class CarrierWatchdog implements AutoCloseable {
         this.maxCarriers = maxCarriers;
         this.ticksToGiveUp = ticksToGiveUp;
         // Loads what a tick needs, while no class loader's lock can be in the way.
+        probeFromANewThread();
         probe();
         SCHEDULER.setParallelism(SCHEDULER.getParallelism());
         var _ = ticker.scheduleWithFixedDelay(this::tick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
@@ -76,6 +77,7 @@ public final class CarrierWatchdog implements AutoCloseable {
             } else if (++helplessTicks == ticksToGiveUp) {
                 whenStuck.accept("No thread of a request has started for a long time, with " + carriers + " carriers");
             }
+            probeFromANewThread();
             ticksUntilShrink = TICKS_TO_SHRINK;
         } else if (ticksUntilShrink > 0 && --ticksUntilShrink == 0) {
             SCHEDULER.setParallelism(Threads.USUAL_CARRIERS);
@@ -99,6 +101,11 @@ public final class CarrierWatchdog implements AutoCloseable {
                 probes++) {
             probe();
         }
+    }
+
+    /** Our queue grows each time that it is filled, and soon takes too many probes. Another thread's is likely to be empty. */
+    private static void probeFromANewThread() {
+        Thread.ofPlatform().daemon().start(CarrierWatchdog::probe);
     }
 
     private static void probe() {
