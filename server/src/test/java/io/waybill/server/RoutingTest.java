@@ -42,6 +42,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class RoutingTest {
@@ -189,6 +190,30 @@ class RoutingTest {
         Thread.sleep(1500);
         later.complete(Reply.noContent().with("Node", "b"));
         assertThat(servedBy(reply.join())).isEqualTo("b");
+    }
+
+    /** On a hot table it would lose every race to the owner. */
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "c"})
+    void aRequestThatIsStuckOnAStandInFollowsItsTableBack(String receiver) throws Exception {
+        var reply = heldByAStandIn(members.get(receiver));
+        Request first = c.served.take();
+        b.hasLeader = true;
+
+        assertThat(servedBy(reply.get(30, TimeUnit.SECONDS))).isEqualTo("b");
+        Request second = b.served.remove();
+        assertThat(second.caller()).isEqualTo(first.caller());
+        assertThat(second.redriven()).isFalse();
+    }
+
+    @Test
+    void aRequestThatFollowedItsTableIsNeverSaidToHaveChangedNothing() throws Exception {
+        b.catalog = _ -> Reply.error(Problem.OVERLOADED, "Nothing was changed");
+        var reply = heldByAStandIn(a);
+        c.served.take();
+        b.hasLeader = true;
+
+        assertThat(reply.get(30, TimeUnit.SECONDS).statusCode()).isEqualTo(503);
     }
 
     @Test
@@ -391,6 +416,13 @@ class RoutingTest {
     private CompletableFuture<HttpResponse<byte[]>> held() {
         b.catalog = _ -> later.join();
         return a.start("POST", TABLE, new byte[1]);
+    }
+
+    private CompletableFuture<HttpResponse<byte[]>> heldByAStandIn(FakeNode receiver) {
+        b.hasLeader = false;
+        await().until(() -> receiver.liveness.live().equals(Set.of("a", "c")));
+        c.catalog = _ -> later.join();
+        return receiver.start("POST", TABLE, new byte[1]);
     }
 
     private static String servedBy(HttpResponse<byte[]> reply) {

@@ -52,6 +52,9 @@ public final class Liveness implements AutoCloseable {
     /** The log takes nothing during a handover, so one that fails is not tried again at once. */
     private static final Duration BETWEEN_HANDOVERS = Duration.ofSeconds(5);
 
+    /** Most requests end sooner where they are. One that does not may be losing every race to its table's new owner. */
+    private static final Duration UNTIL_FOLLOWING = Duration.ofSeconds(1);
+
     /** Requests that this node works on as their owner. */
     final Waiting servedHere = new Waiting();
     /** Requests that this node has to answer, whoever works on them. */
@@ -323,6 +326,10 @@ public final class Liveness implements AutoCloseable {
         if (!live.contains(self)) {
             servedHere.cancelAll();
         }
+        if (!live.isEmpty()) {
+            releaseMoved(servedHere, self);
+            peers.forEach((id, peer) -> releaseMoved(peer.forwarded, id));
+        }
         // The waits for a turn, a twin and the log are each bounded, but they add up.
         ticksOutOfTouch = state == State.SERVING ? 0 : ticksOutOfTouch + 1;
         if (inMinority && sendsCallersOff(ticksOutOfTouch)) {
@@ -332,6 +339,10 @@ public final class Liveness implements AutoCloseable {
             received.failOlderThan(
                     LONGEST_HOLD, new UnavailableException("Node " + self + " cannot reach a majority, or storage"));
         }
+    }
+
+    private void releaseMoved(Waiting waiting, String node) {
+        waiting.failMoved(UNTIL_FOLLOWING, table -> !ownerOf(table, live).equals(node));
     }
 
     /**

@@ -12,6 +12,8 @@ import io.waybill.server.http.Threads;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.jspecify.annotations.Nullable;
 
 /** Another node, and the forwarded requests that wait for it. */
 final class Peer {
@@ -20,7 +22,8 @@ final class Peer {
     /** A reply that has begun cannot be driven again, so it outlasts a missed ping. */
     private static final Duration PATIENCE_FOR_PIECE = Duration.ofSeconds(2);
 
-    private final Waiting forwarded = new Waiting();
+    final Waiting forwarded = new Waiting();
+
     private final Waiting pieces = new Waiting();
     private final String id;
     private final Messenger messenger;
@@ -57,7 +60,7 @@ final class Peer {
         return load;
     }
 
-    CompletableFuture<Reply> forward(Request request, ReplyCache cache) {
+    CompletableFuture<Reply> forward(Request request, @Nullable TableIdentifier followed, ReplyCache cache) {
         ReplyCache.Held held = cache.heldFor(request);
         Kind kind = request.body().length > LARGE_BYTES ? Kind.LARGE_REQUEST : Kind.REQUEST;
         long number = ThreadLocalRandom.current().nextLong();
@@ -69,8 +72,10 @@ final class Peer {
                 var _ = messenger.ask(id, kind, Wire.pack(new Wire.HangUp(number)));
             }
         });
-        return forwarded.add(answer.thenCompose(packed -> supplyAsync(
-                () -> Wire.reply(packed, held, this).with(Headers.OWNER, id), Threads.forSize(packed.length))));
+        return forwarded.add(
+                answer.thenCompose(packed -> supplyAsync(
+                        () -> Wire.reply(packed, held, this).with(Headers.OWNER, id), Threads.forSize(packed.length))),
+                followed);
     }
 
     /** The next piece of a reply in its outbox. */

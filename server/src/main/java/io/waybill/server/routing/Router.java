@@ -55,7 +55,7 @@ public final class Router {
     }
 
     public CompletableFuture<Reply> route(Request request) {
-        return liveness.received.add(route(request, routeOf.apply(request), liveness.live()));
+        return liveness.received.add(route(request, routeOf.apply(request), liveness.live(), true));
     }
 
     /** For the catalog's own messages and relays. It tells failures by their type, so they are thrown as they are. */
@@ -66,30 +66,36 @@ public final class Router {
     /**
      * Tries the candidates in the order in which they would own the table, and this node at the latest. A request may be
      * why its owner died, so the next gives it little memory, and there is no third.
+     *
+     * @param follows whether it goes after its table if that gets another owner. It does so once, which bounds its wait
      */
-    private CompletableFuture<Reply> route(Request request, @Nullable TableIdentifier table, Set<String> candidates) {
+    private CompletableFuture<Reply> route(
+            Request request, @Nullable TableIdentifier table, Set<String> candidates, boolean follows) {
         if (candidates.isEmpty()) {
             return catalog.enter(request);
         }
         String owner = table == null ? nearest(candidates) : liveness.ownerOf(table, candidates);
         Peer peer = liveness.peer(owner);
+        TableIdentifier followed = follows ? table : null;
         CompletableFuture<Reply> first = peer == null
-                ? liveness.servedHere.add(catalog.enter(request))
-                : peer.forward(request, replies)
+                ? liveness.servedHere.add(catalog.enter(request), followed)
+                : peer.forward(request, followed, replies)
                         .thenCompose(
                                 reply -> fetchAhead(reply, request.operation().mutates()));
         return first.exceptionallyComposeAsync(
                 failure -> {
+                    Throwable cause = Throwables.getRootCause(failure);
+                    if (cause instanceof Waiting.TableMoved) {
+                        return route(request, table, liveness.live(), false).thenApply(Router::inDoubt);
+                    }
                     Set<String> others = stillLive(candidates, owner);
-                    if (peer != null
-                            && Throwables.getRootCause(failure) instanceof UnavailableException e
-                            && e.isUnsent()) {
-                        return route(request, table, others);
+                    if (peer != null && cause instanceof UnavailableException e && e.isUnsent()) {
+                        return route(request, table, others, follows);
                     }
                     boolean suspect = peer != null && !peer.isLeaving();
                     return suspect && request.redriven()
                             ? CompletableFuture.completedFuture(GIVEN_UP)
-                            : route(suspect ? request.redrive() : request, table, others)
+                            : route(suspect ? request.redrive() : request, table, others, follows)
                                     .thenApply(Router::inDoubt);
                 },
                 Threads.VIRTUAL);
@@ -172,7 +178,9 @@ public final class Router {
     private static Reply inDoubt(Reply second) {
         return second.status() != Problem.OVERLOADED.status()
                 ? second
-                : Reply.error(Problem.UNAVAILABLE, "The table's owner failed, and the next one is overloaded")
+                : Reply.error(
+                                Problem.UNAVAILABLE,
+                                "The table's owner failed or changed, and the next one is overloaded")
                         .with("Retry-After", 1);
     }
 

@@ -4,30 +4,53 @@ import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.jspecify.annotations.Nullable;
 
 /** Replies that have not come yet. They have no timeout, since a request may rightly wait long for its turn. */
 final class Waiting {
     private final Set<Entry> entries = ConcurrentHashMap.newKeySet();
 
-    private record Entry(CompletableFuture<?> reply, long sinceNanos) {}
+    private record Entry(
+            CompletableFuture<?> reply,
+            long sinceNanos,
+            @Nullable TableIdentifier followed) {}
+
+    /** The request's table has got another owner, though the node that has the request is well. */
+    static final class TableMoved extends RuntimeException {
+        private static final long serialVersionUID = 1;
+    }
 
     <T> CompletableFuture<T> add(CompletableFuture<T> reply) {
-        Entry entry = new Entry(reply, System.nanoTime());
+        return add(reply, null);
+    }
+
+    /** @param followed the table that the request should follow to another owner, if any */
+    <T> CompletableFuture<T> add(CompletableFuture<T> reply, @Nullable TableIdentifier followed) {
+        Entry entry = new Entry(reply, System.nanoTime(), followed);
         entries.add(entry);
         var _ = reply.whenComplete((_, _) -> entries.remove(entry));
         return reply;
     }
 
     void failOlderThan(Duration age, RuntimeException reason) {
-        long now = System.nanoTime();
-        for (Entry entry : entries) {
-            if (now - entry.sinceNanos() >= age.toNanos()) {
-                entry.reply().completeExceptionally(reason);
-            }
-        }
+        olderThan(age).forEach(entry -> entry.reply().completeExceptionally(reason));
+    }
+
+    void failMoved(Duration age, Predicate<TableIdentifier> hasMoved) {
+        olderThan(age)
+                .filter(entry -> entry.followed() != null && hasMoved.test(entry.followed()))
+                .forEach(entry -> entry.reply().completeExceptionally(new TableMoved()));
     }
 
     void cancelAll() {
         entries.forEach(entry -> entry.reply().cancel(false));
+    }
+
+    private Stream<Entry> olderThan(Duration age) {
+        long now = System.nanoTime();
+        return entries.stream().filter(entry -> now - entry.sinceNanos() >= age.toNanos());
     }
 }

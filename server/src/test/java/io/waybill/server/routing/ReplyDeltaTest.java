@@ -78,7 +78,7 @@ class ReplyDeltaTest {
     private int load(Operation operation) {
         Caller caller = new Caller("anyone", "client", null, new UUID(0, 0), null);
         Request request = new Request(operation, Namespace.of("db"), "t", Map.of(), new byte[0], caller);
-        Reply reply = peer.forward(request, cache).join();
+        Reply reply = peer.forward(request, null, cache).join();
         assertThat(reply.gzipped()).isTrue();
         assertThat(Arrays.mismatch(reply.body(), Segment.gzip(segments).bytes()))
                 .isEqualTo(-1);
