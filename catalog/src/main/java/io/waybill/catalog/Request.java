@@ -1,5 +1,8 @@
 package io.waybill.catalog;
 
+import static java.util.Objects.requireNonNull;
+
+import io.waybill.protocol.WarehouseId;
 import io.waybill.tables.commit.compat.Sender;
 import java.util.HashMap;
 import java.util.Map;
@@ -29,6 +32,9 @@ public record Request(
         boolean redriven,
         CompletableFuture<Void> abandoned) {
 
+    /** The parameter that holds the warehouse's prefix. The first warehouse's requests lack it, as those of 0.5.0 do. */
+    public static final String PREFIX = "prefix";
+
     public Request(
             Operation operation,
             Namespace namespace,
@@ -57,6 +63,14 @@ public record Request(
     /** The location that the client has as its warehouse, unless that is the first. */
     public @Nullable String clientLocation() {
         return parameters.get("client-location");
+    }
+
+    public WarehouseId warehouse() {
+        return requireNonNull(WarehouseId.ofPrefix(parameters.getOrDefault(PREFIX, "")));
+    }
+
+    public Request in(WarehouseId warehouse) {
+        return warehouse.equals(warehouse()) ? this : with(Map.of(PREFIX, warehouse.prefix()));
     }
 
     public TableIdentifier table() {

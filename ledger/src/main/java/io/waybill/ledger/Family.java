@@ -4,7 +4,7 @@ import java.util.Arrays;
 
 /**
  * Groups the keys of rows and notes that share a {@linkplain Rows#stamp stamp}. A family is all that is under one {@link KeyTag},
- * or one kind of row of the tables in one stripe. Every commit changes a few kinds, and leaves the stamps of the others alone.
+ * in all warehouses, or one kind of row of the tables in one stripe. Every commit changes a few kinds, and leaves the stamps of the others alone.
  */
 public final class Family {
     /** For a range that no one family holds. */
@@ -26,6 +26,9 @@ public final class Family {
 
     /** For a key that begins at an offset. */
     public static int of(byte[] bytes, int start) {
+        if (bytes.length > start + KeyTag.WAREHOUSE_PREFIX_BYTES && bytes[start] == KeyTag.IN_WAREHOUSE.value()) {
+            return bytes[start + KeyTag.WAREHOUSE_PREFIX_BYTES] & 0xFF;
+        }
         int end = endOfPrefix(bytes, start);
         if (end <= start + 1 || end > bytes.length) {
             return start < bytes.length ? bytes[start] & 0xFF : 0;
@@ -50,13 +53,14 @@ public final class Family {
     /** The byte that tells a table's rows of one kind from its others, or -1 if the key is not a table's. */
     public static int kindOf(byte[] key) {
         int end = endOfPrefix(key, 0);
-        return end > 1 && end <= key.length ? key[end - 1] & 0xFF : -1;
+        return end > 1 && end <= key.length && key[0] == KeyTag.TABLE.value() ? key[end - 1] & 0xFF : -1;
     }
 
     /** Where the bytes end that decide a key's family. That is past the key's end if it is too short to have them all. */
     private static int endOfPrefix(byte[] bytes, int start) {
         if (start == bytes.length || bytes[start] != KeyTag.TABLE.value()) {
-            return start + 1;
+            boolean isPrefixed = start < bytes.length && bytes[start] == KeyTag.IN_WAREHOUSE.value();
+            return start + (isPrefixed ? KeyTag.WAREHOUSE_PREFIX_BYTES : 0) + 1;
         }
         int lastOfId = start + 1;
         while (lastOfId < bytes.length && bytes[lastOfId] < 0) {

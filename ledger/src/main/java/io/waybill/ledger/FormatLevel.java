@@ -56,6 +56,11 @@ public enum FormatLevel {
         return isAtLeast(V4);
     }
 
+    /** A node of 0.5.0 would serve any warehouse's requests from the first, and take its grants for the first's. */
+    public boolean hasWarehouses() {
+        return isAtLeast(V4);
+    }
+
     public boolean isAtLeast(FormatLevel other) {
         return compareTo(other) >= 0;
     }

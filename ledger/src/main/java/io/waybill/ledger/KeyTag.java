@@ -3,6 +3,8 @@ package io.waybill.ledger;
 /**
  * The first byte of each key of a row or a note. All modules share one key space, so all take their tags from here. A tag
  * is stored, so it never changes and is never used again. docs/internals/storage-format.md says what follows each.
+ *
+ * <p>Each warehouse has its own keys under a tag, unless the tag says that the cluster has one set of them.
  */
 public enum KeyTag {
     // Names
@@ -22,8 +24,8 @@ public enum KeyTag {
     CATALOG_PROPERTIES('P'),
 
     // Tables
-    /** All parts of a table, by its id. */
-    TABLE('t'),
+    /** All parts of a table, by its id, which no other table of the cluster has. Only its own warehouse's rows lead to it. */
+    TABLE('t', Scope.CLUSTER),
     /** A table that background work has yet to visit. */
     CHANGED('d'),
     /** Whether a table that came back has been searched for missing files. */
@@ -53,28 +55,55 @@ public enum KeyTag {
     UNFINISHED_DELETION('E'),
     /** Neither read nor written. Releases up to 0.3.0 left such rows. */
     PURGED_FILE('F'),
-    BACKUP_HOLD('B'),
+    BACKUP_HOLD('B', Scope.CLUSTER),
 
     // Keys and access
     /** Principals, grants and revocations. */
-    ACCESS('A'),
+    ACCESS('A', Scope.CLUSTER),
     /** What keeps one request from being decided under two keys. */
-    KEY_FENCE('@'),
+    KEY_FENCE('@', Scope.CLUSTER),
+
+    // Warehouses
+    /** The warehouses after the first, with their settings. */
+    WAREHOUSE('W', Scope.CLUSTER),
+    /** A warehouse's id in eight bytes, and then one of its own keys. Those of the first warehouse stand alone. */
+    IN_WAREHOUSE('w'),
+    /** Never stored. A warehouse's view of the rows answers it with its id. */
+    OWN_ID('I'),
 
     // The cluster
     /** The {@link FormatLevel} in force, and what each member says of itself. */
-    FORMAT('V'),
-    FEED('e'),
-    STANDSTILL('Z'),
-    TAKEOVER('T'),
-    ARCHIVE_CLAIM(1),
+    FORMAT('V', Scope.CLUSTER),
+    FEED('e', Scope.CLUSTER),
+    STANDSTILL('Z', Scope.CLUSTER),
+    TAKEOVER('T', Scope.CLUSTER),
+    ARCHIVE_CLAIM(1, Scope.CLUSTER),
     /** What other clusters did with the warehouse. */
-    GAP(2);
+    GAP(2, Scope.CLUSTER);
+
+    /** The length of what {@link #IN_WAREHOUSE} puts before a key. */
+    public static final int WAREHOUSE_PREFIX_BYTES = 1 + Long.BYTES;
+
+    /** Who has one set of a tag's keys. */
+    public enum Scope {
+        WAREHOUSE,
+        CLUSTER
+    }
 
     private final int value;
+    private final Scope scope;
 
     KeyTag(int value) {
+        this(value, Scope.WAREHOUSE);
+    }
+
+    KeyTag(int value, Scope scope) {
         this.value = value;
+        this.scope = scope;
+    }
+
+    public Scope scope() {
+        return scope;
     }
 
     /** Begins a key. */

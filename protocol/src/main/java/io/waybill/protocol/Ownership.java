@@ -23,6 +23,13 @@ public final class Ownership {
 
     private Ownership() {}
 
+    /** The name by which a warehouse's table is assigned, so that tables of one name in many warehouses are spread too. */
+    public static TableIdentifier routeOf(WarehouseId warehouse, TableIdentifier table) {
+        return warehouse.isFirst()
+                ? table
+                : TableIdentifier.of(table.namespace(), warehouse.prefix() + "/" + table.name());
+    }
+
     /** The owner among nodes of equal weight. */
     public static String ownerOf(TableIdentifier table, Collection<String> nodeIds) {
         return ownerOf(table, nodeIds, node -> FULL_WEIGHT);

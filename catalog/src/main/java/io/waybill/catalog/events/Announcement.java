@@ -1,8 +1,12 @@
 package io.waybill.catalog.events;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.waybill.ledger.Edit;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Unpacker;
+import io.waybill.protocol.WarehouseId;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -10,7 +14,10 @@ import java.util.List;
  *
  * @param principal empty for the catalog's own changes, and on a cluster without authentication
  */
-public record Announcement(String principal, List<Event> events) {
+public record Announcement(WarehouseId warehouse, String principal, List<Event> events) {
+    /** Comes before a warehouse's id. It is no text in UTF-8, and so no principal's name. */
+    private static final byte[] ELSEWHERE = {(byte) 0xFF};
+
     /** @param events each from {@link Event#pack} */
     public static Edit of(String principal, List<byte[]> events) {
         Packer out = new Packer(128).text(principal);
@@ -18,8 +25,20 @@ public record Announcement(String principal, List<Event> events) {
         return new Edit.Append(out.pack());
     }
 
+    /** The value of an announcement, for a warehouse other than the first. */
+    public static byte[] in(WarehouseId warehouse, byte[] value) {
+        return new Packer(value.length + 16)
+                .bytes(ELSEWHERE)
+                .fixed(warehouse.value())
+                .raw(value)
+                .pack();
+    }
+
     static Announcement read(byte[] value) {
         Unpacker in = new Unpacker(value);
-        return new Announcement(in.text(), in.untilEnd(Event::read));
+        byte[] first = in.bytes();
+        return Arrays.equals(first, ELSEWHERE)
+                ? new Announcement(new WarehouseId(in.fixed()), in.text(), in.untilEnd(Event::read))
+                : new Announcement(WarehouseId.FIRST, new String(first, UTF_8), in.untilEnd(Event::read));
     }
 }

@@ -2,6 +2,7 @@ package io.waybill.catalog.events;
 
 import io.waybill.ledger.Feed;
 import io.waybill.ledger.Rows;
+import io.waybill.protocol.WarehouseId;
 import io.waybill.tables.Refusal;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -33,6 +34,20 @@ public record Cursor(String cluster, long block, long timeMillis, int left) {
                 Long.parseLong(parts.group(2)),
                 Long.parseLong(parts.group(3)),
                 Integer.parseInt(parts.group(4)));
+    }
+
+    /**
+     * Turns the cluster's cursor into a warehouse's, and back. All warehouses share one feed, but a follower that came with
+     * another's cursor has not seen the events before it.
+     */
+    public Cursor in(WarehouseId warehouse) {
+        return warehouse.isFirst()
+                ? this
+                : new Cursor(
+                        Long.toHexString(Long.parseUnsignedLong(cluster, 16) ^ warehouse.value()),
+                        block,
+                        timeMillis,
+                        left);
     }
 
     long nextBlock() {

@@ -1,6 +1,7 @@
 package io.waybill.catalog.events;
 
 import com.google.common.primitives.Longs;
+import io.waybill.protocol.WarehouseId;
 import io.waybill.tables.Refusal;
 import java.time.Duration;
 import java.util.List;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param table the one name in that namespace, or null for all
  */
 record EventQuery(
+        WarehouseId warehouse,
         @Nullable Cursor after,
         @Nullable Long sinceMillis,
         Duration patience,
@@ -23,7 +25,7 @@ record EventQuery(
     /** Proxies commonly give a silent request a minute. */
     private static final long MAX_WAIT_MILLIS = 30_000;
 
-    static EventQuery parse(Map<String, String> parameters) {
+    static EventQuery parse(WarehouseId warehouse, Map<String, String> parameters) {
         String after = parameters.get("after");
         Long since = millis(parameters, "since-ms");
         Long wait = millis(parameters, "wait-ms");
@@ -36,7 +38,8 @@ record EventQuery(
             throw Refusal.badRequest("name must be that of a table or view, and needs its namespace");
         }
         return new EventQuery(
-                after == null ? null : Cursor.parse(after),
+                warehouse,
+                after == null ? null : Cursor.parse(after).in(warehouse),
                 since,
                 Duration.ofMillis(wait == null ? 0 : Math.min(wait, MAX_WAIT_MILLIS)),
                 namespace.isEmpty() ? List.of() : List.of(namespace.split("\u001f", -1)),
@@ -44,8 +47,10 @@ record EventQuery(
     }
 
     /** A rename concerns both of its names. */
-    boolean matches(Event event) {
-        return matches(event.name()) || (event.renamedFrom() != null && matches(event.renamedFrom()));
+    boolean matches(Occurrence one) {
+        Event event = one.event();
+        return one.warehouse().equals(warehouse)
+                && (matches(event.name()) || (event.renamedFrom() != null && matches(event.renamedFrom())));
     }
 
     private boolean matches(Event.Name name) {

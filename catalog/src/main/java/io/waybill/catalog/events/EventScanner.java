@@ -59,7 +59,8 @@ final class EventScanner {
                 || cursor.block() > head.number()
                 || (cursor.timeMillis() != 0 && cursor.timeMillis() != time)
                 || (block != null && cursor.left() >= block.all.size())) {
-            throw expired("The cursor is from another cluster, or from a history that a restore has replaced");
+            throw expired(
+                    "The cursor is from another cluster or warehouse, or from a history that a restore has replaced");
         }
     }
 
@@ -67,12 +68,12 @@ final class EventScanner {
         return !isRecent(cursor.block(), Feed.head(ledger.rows()));
     }
 
-    Stretch scan(Cursor after, Predicate<Event> wanted) {
+    Stretch scan(Cursor after, Predicate<Occurrence> wanted) {
         // A frozen view goes past the cache of notes, which old blocks would take from commits.
         return isFarBehind(after) ? ledger.read(rows -> scan(rows, after, wanted)) : scan(ledger.rows(), after, wanted);
     }
 
-    private Stretch scan(Rows rows, Cursor after, Predicate<Event> wanted) {
+    private Stretch scan(Rows rows, Cursor after, Predicate<Occurrence> wanted) {
         Feed.Head head = Feed.head(rows);
         List<Occurrence> found = new ArrayList<>();
         Cursor end = after;
@@ -84,7 +85,7 @@ final class EventScanner {
             }
             int size = block.all.size();
             for (Occurrence one : block.all.subList(end.left() > 0 ? size - end.left() : 0, size)) {
-                if (wanted.test(one.event())) {
+                if (wanted.test(one)) {
                     found.add(one);
                 }
             }
@@ -95,7 +96,7 @@ final class EventScanner {
     }
 
     /** The search and the first read share a view, since the oldest block would often lapse between them. */
-    Stretch scanSince(long timeMillis, Predicate<Event> wanted) {
+    Stretch scanSince(long timeMillis, Predicate<Occurrence> wanted) {
         return ledger.read(rows ->
                 scan(rows, new Cursor(ledger.cluster(), Feed.firstSince(rows, timeMillis) - 1, 0, 0), wanted));
     }

@@ -11,6 +11,7 @@ import io.waybill.catalog.events.EventScanner.Stretch;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.UnavailableException;
 import io.waybill.protocol.Problem;
+import io.waybill.protocol.WarehouseId;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.files.Parallel;
 import java.time.Duration;
@@ -65,15 +66,20 @@ public final class Events {
         this.watch = new FeedWatch(ledger, platform);
     }
 
-    /** @param abandoned completes if the follower hangs up */
     public Reply read(Map<String, String> parameters, Access access, CompletableFuture<?> abandoned) {
+        return read(WarehouseId.FIRST, parameters, access, abandoned);
+    }
+
+    /** @param abandoned completes if the follower hangs up */
+    public Reply read(
+            WarehouseId warehouse, Map<String, String> parameters, Access access, CompletableFuture<?> abandoned) {
         boolean admitted = followers.tryAcquire();
         try {
             if (!admitted) {
                 throw new Refusal(
                         Problem.OVERLOADED, "A node serves " + MAX_FOLLOWERS + " followers of events at most");
             }
-            return reply(follow(EventQuery.parse(parameters), access, abandoned));
+            return reply(follow(EventQuery.parse(warehouse, parameters), access, abandoned), warehouse);
         } catch (Refusal refusal) {
             Reply reply = Reply.error(refusal.problem(), refusal.reason());
             return refusal.problem() == Problem.OVERLOADED ? reply.with("Retry-After", 1) : reply;
@@ -168,16 +174,17 @@ public final class Events {
         List<Occurrence> shown = stretch.found().stream()
                 .map(one -> one.shownTo(readable))
                 .filter(Objects::nonNull)
-                .filter(one -> query.matches(one.event()))
+                .filter(query::matches)
                 .toList();
         return new Stretch(shown, stretch.end(), stretch.more());
     }
 
-    private static Reply reply(Stretch stretch) {
+    private static Reply reply(Stretch stretch, WarehouseId warehouse) {
         ObjectNode json = JsonUtil.mapper().createObjectNode();
         ArrayNode events = json.putArray("events");
         stretch.found().forEach(one -> one.describe(events.addObject()));
-        return Reply.json(json.put("cursor", stretch.end().toString()).put("more", stretch.more()))
+        return Reply.json(json.put("cursor", stretch.end().in(warehouse).toString())
+                        .put("more", stretch.more()))
                 .with("Cache-Control", "no-store");
     }
 }

@@ -4,6 +4,7 @@ import static com.google.common.base.Strings.emptyToNull;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.waybill.ledger.Feed;
+import io.waybill.protocol.WarehouseId;
 import io.waybill.tables.state.Alteration;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param transaction the place after its command's last event, if that command has several
  */
 record Occurrence(
+        WarehouseId warehouse,
         Event event,
         String principal,
         Cursor cursor,
@@ -32,7 +34,7 @@ record Occurrence(
             Cursor end = count == 1 ? null : new Cursor(cluster, block.number(), block.timeMillis(), left - count);
             for (Event event : command.events()) {
                 Cursor after = new Cursor(cluster, block.number(), block.timeMillis(), --left);
-                all.add(new Occurrence(event, command.principal(), after, end));
+                all.add(new Occurrence(command.warehouse(), event, command.principal(), after, end));
             }
         }
         return all;
@@ -46,11 +48,12 @@ record Occurrence(
         if (former == null || mayRead.test(former) == readsName) {
             return readsName ? this : null;
         }
-        return new Occurrence(event.onlyAs(readsName ? event.name() : former), principal, cursor, transaction);
+        return new Occurrence(
+                warehouse, event.onlyAs(readsName ? event.name() : former), principal, cursor, transaction);
     }
 
     void describe(ObjectNode json) {
-        json.put("cursor", cursor.toString())
+        json.put("cursor", cursor.in(warehouse).toString())
                 .put("time-ms", cursor.timeMillis())
                 .put("operation", event.kind().operation);
         describe(event.name(), json)
@@ -64,7 +67,7 @@ record Occurrence(
             describe(event.renamedFrom(), json.putObject("renamed-from"));
         }
         if (transaction != null) {
-            json.put("transaction", transaction.toString());
+            json.put("transaction", transaction.in(warehouse).toString());
         }
         Alteration.describe(event.alterations(), json);
     }

@@ -11,6 +11,7 @@ import io.waybill.catalog.owner.Pipeline;
 import io.waybill.catalog.upkeep.TableChecks;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Rows;
+import io.waybill.protocol.WarehouseId;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.files.Parallel;
 import io.waybill.tables.gzip.Segment;
@@ -44,7 +45,7 @@ public record JointLoad(Ledger ledger, Pipeline pipeline, TableChecks checks, Ta
         return pipeline.untilDecided(() -> {
             List<TableState> cached = names.stream().map(this::cached).toList();
             Moment moment = ledger.<@Nullable Moment>read(rows -> at(rows, names, cached));
-            return moment == null ? null : show(moment, describers);
+            return moment == null ? null : show(moment, request.warehouse(), describers);
         });
     }
 
@@ -73,9 +74,9 @@ public record JointLoad(Ledger ledger, Pipeline pipeline, TableChecks checks, Ta
         return new Moment(tables, Cursor.atEndOf(rows, ledger.cluster()));
     }
 
-    private static Reply show(Moment moment, List<Function<TableState, Reply>> describers) {
-        List<Segment> json =
-                new ArrayList<>(List.of(Segment.plain("{\"cursor\":\"" + moment.cursor + "\",\"tables\":[")));
+    private static Reply show(Moment moment, WarehouseId warehouse, List<Function<TableState, Reply>> describers) {
+        List<Segment> json = new ArrayList<>(
+                List.of(Segment.plain("{\"cursor\":\"" + moment.cursor.in(warehouse) + "\",\"tables\":[")));
         for (int i = 0; i < describers.size(); i++) {
             Reply one = describers.get(i).apply(moment.tables.get(i));
             Reservation.take(2 * one.content().length());

@@ -1,5 +1,7 @@
 package io.waybill.server.api;
 
+import static com.google.common.base.Strings.emptyToNull;
+
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Lists;
@@ -145,6 +147,8 @@ public final class IcebergApi {
 
     private Request request(Operation operation, Call call, UUID spareKey) {
         Map<String, String> parameters = new HashMap<>(call.query());
+        // The path alone says which warehouse is meant.
+        parameters.compute(Request.PREFIX, (_, _) -> emptyToNull(call.variable(Call.PREFIX)));
         String version = call.header("If-None-Match");
         if (version != null) {
             parameters.put("if-none-match", version);

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.vertx.core.MultiMap;
 import io.waybill.catalog.Principal;
 import io.waybill.protocol.Problem;
+import io.waybill.protocol.WarehouseId;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Objects;
@@ -26,6 +27,13 @@ public record Call(
         String connection,
         Principal principal,
         CompletableFuture<Void> abandoned) {
+
+    /** The variable that holds a warehouse's prefix, which may follow {@code /v1/} in any path. */
+    public static final String PREFIX = "prefix";
+
+    public WarehouseId warehouse() {
+        return Objects.requireNonNull(WarehouseId.ofPrefix(variable(PREFIX)));
+    }
 
     /** A segment of the path, or empty if the route has none of that name. */
     public String variable(String name) {

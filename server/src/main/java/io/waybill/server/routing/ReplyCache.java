@@ -7,6 +7,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import io.waybill.catalog.Operation;
 import io.waybill.catalog.Request;
 import io.waybill.ledger.Unpacker;
+import io.waybill.protocol.WarehouseId;
 import io.waybill.server.routing.ReplyDelta.Base;
 import java.util.EnumSet;
 import java.util.Set;
@@ -28,7 +29,7 @@ public final class ReplyCache {
             .weigher(ReplyCache::weigh)
             .build();
 
-    private record Key(Namespace namespace, String table, boolean refsOnly) {}
+    private record Key(WarehouseId warehouse, Namespace namespace, String table, boolean refsOnly) {}
 
     /** What this node holds for one request. It stays valid whatever leaves the cache meanwhile. */
     final class Held {
@@ -38,7 +39,7 @@ public final class ReplyCache {
 
         private Held(Request request) {
             boolean refsOnly = "refs".equals(request.parameters().get("snapshots"));
-            this.key = new Key(request.namespace(), request.name(), refsOnly);
+            this.key = new Key(request.warehouse(), request.namespace(), request.name(), refsOnly);
             this.base = requireNonNullElse(replies.getIfPresent(key), Base.NONE);
             this.mayBePartial = request.operation() == Operation.LOAD_CHANGES;
         }

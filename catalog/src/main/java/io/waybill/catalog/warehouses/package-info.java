@@ -1,0 +1,2 @@
+/** The warehouses after the first: their rows, and each one's view of the ledger. */
+package io.waybill.catalog.warehouses;
