@@ -9,6 +9,7 @@ import io.vertx.core.VertxOptions;
 import io.vertx.core.file.FileSystemOptions;
 import io.waybill.catalog.Catalog;
 import io.waybill.catalog.ClusterFormat;
+import io.waybill.catalog.Loads;
 import io.waybill.catalog.MemberZones;
 import io.waybill.catalog.Platform;
 import io.waybill.catalog.Reply;
@@ -71,6 +72,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.iceberg.io.FileIO;
 import org.jspecify.annotations.Nullable;
@@ -162,8 +164,9 @@ public final class Node implements AutoCloseable {
         Platform platform = Platform.system(this::commitDelay, metrics.costs()::inherit);
         catalog = new Catalog(ledger, storage, config.catalog(), platform, this::askOwner);
         events = new Events(ledger, platform);
-        admission = new Admission(
-                access.atOwner(metrics.atOwner(catalog::handle)), catalog::isReplay, catalog::hasTurn, new Cores());
+        Function<Request, Reply> atOwner = access.atOwner(metrics.atOwner(catalog::handle));
+        admission = new Admission(atOwner, catalog::isReplay, catalog::hasTurn, new Cores())
+                .withLoads(new Loads(ledger, Threads.VIRTUAL, atOwner));
         liveness.watchSpeed(
                 new DryRun(admission::delay, List.of(storageProbe::read, raft::awaitDisk)),
                 raft.membership()::handOver);

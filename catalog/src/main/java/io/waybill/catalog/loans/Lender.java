@@ -3,6 +3,7 @@ package io.waybill.catalog.loans;
 import io.waybill.catalog.Platform;
 import io.waybill.catalog.Reply;
 import io.waybill.catalog.Request;
+import io.waybill.ledger.NonBlocking;
 import io.waybill.ledger.Unpacker;
 import java.time.Duration;
 import java.util.Map;
@@ -67,6 +68,9 @@ public final class Lender {
     private Reply during(TableIdentifier table, Function<Boolean, Reply> work) {
         Spell spell = spells.compute(table, this::join);
         try {
+            if (spell.isLoan || !spell.begun.isDone()) {
+                NonBlocking.leave();
+            }
             spell.begun.join();
             return work.apply(spell.isLoan);
         } finally {

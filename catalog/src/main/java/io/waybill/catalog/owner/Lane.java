@@ -6,6 +6,7 @@ import com.google.common.collect.Iterables;
 import io.waybill.catalog.Waits;
 import io.waybill.ledger.Family;
 import io.waybill.ledger.Ledger;
+import io.waybill.ledger.NonBlocking;
 import io.waybill.ledger.Rows;
 import io.waybill.tables.state.Draft;
 import io.waybill.tables.state.Head;
@@ -40,10 +41,9 @@ final class Lane {
     private final List<Link> undecided = new ArrayList<>();
     private final QuietRows quiet = new QuietRows();
     private final int familyOfHead;
-    private @Nullable TableState committed;
+    private volatile @Nullable TableState committed;
+    private volatile Check lastCheck = new Check(Rows.NO_STAMP, 0);
 
-    /** The stamp of the head's family before the head was last read. */
-    private long stampOfHead = Rows.NO_STAMP;
     /**
      * Rises whenever queued versions are abandoned, which shows that a tip from before may no longer be in the chain.
      */
@@ -56,6 +56,9 @@ final class Lane {
 
     /** A step's part in this lane. A refusal leaves the table as it was, and has no edits. */
     record Link(Step step, @Nullable TableState table, Overlay.@Nullable Edits edits) {}
+
+    /** A version was found to be no older than the head, which was read after its family had this stamp. */
+    private record Check(long stamp, long version) {}
 
     /** What the next step builds on. */
     record Tip(
@@ -82,25 +85,45 @@ final class Lane {
         return weight;
     }
 
-    /** A committed version that is at least as new as this node's rows, or null if there is no such table. */
-    synchronized @Nullable TableState committed() {
+    /**
+     * A committed version that is at least as new as this node's rows, or null if there is no such table. Finding that the one
+     * in memory will do takes no lock, so an event loop never waits for a thread that reads the table.
+     */
+    @Nullable
+    TableState committed() {
         Rows rows = ledger.rows();
         long stamp = rows.stamp(familyOfHead);
-        if (stamp == stampOfHead && stamp != Rows.NO_STAMP) {
-            return committed;
+        TableState known = committed;
+        long version = known == null ? 0 : known.head().version();
+        // The version counts too, since the table may have been erased before a step that landed put it here.
+        Check last = lastCheck;
+        if (stamp == last.stamp && version == last.version && stamp != Rows.NO_STAMP) {
+            return known;
         }
         Head head = Head.read(rows, tableId);
+        if (head == null ? known != null : version < head.version()) {
+            NonBlocking.leave();
+            return catchUp(stamp, head);
+        }
+        lastCheck = new Check(stamp, version);
+        return known;
+    }
+
+    private synchronized @Nullable TableState catchUp(long stamp, @Nullable Head head) {
+        TableState known = committed;
         if (head == null) {
-            committed = null;
-        } else if (committed == null || committed.head().version() < head.version()) {
-            TableState known = committed;
+            // It was read without the lock, so the table may just have been created.
+            committed = Head.read(ledger.rows(), tableId) == null ? null : known;
+            return null;
+        }
+        if (known == null || known.head().version() < head.version()) {
             advance(undecided.stream()
                     .map(Link::table)
                     .filter(table -> table != null && table.head().isSameVersion(head))
                     .findFirst()
                     .orElseGet(() -> TableState.read(ledger, tableId, known, this::reweigh)));
         }
-        stampOfHead = stamp;
+        lastCheck = new Check(stamp, committed == null ? 0 : committed.head().version());
         return committed;
     }
 
@@ -232,8 +255,6 @@ final class Lane {
             return;
         }
         committed = table;
-        // The table may have been erased since this version landed.
-        stampOfHead = Rows.NO_STAMP;
         reweigh();
     }
 

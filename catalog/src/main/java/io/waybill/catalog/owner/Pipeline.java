@@ -17,6 +17,7 @@ import io.waybill.catalog.turns.Turns;
 import io.waybill.catalog.turns.Writer;
 import io.waybill.ledger.Condition;
 import io.waybill.ledger.Ledger;
+import io.waybill.ledger.NonBlocking;
 import io.waybill.ledger.UnavailableException;
 import io.waybill.ledger.Verdict;
 import io.waybill.protocol.Problem;
@@ -210,6 +211,7 @@ public final class Pipeline {
         if (table == null || hasCurrentFile(table, windows)) {
             return table;
         }
+        NonBlocking.leave();
         return untilDecided(() -> {
             // The history is read before the lock is taken, so that appends go on while a long one is read.
             TableState latest = requireNonNullElse(lane.committed(), table);
@@ -334,6 +336,7 @@ public final class Pipeline {
                 // A draft on an overtaken queue can miss a census that the table has, until that queue hears of it.
                 platform.after(Duration.ofMillis(1)).join();
             } catch (Superseded | FileCheck.FailedLate _) {
+                NonBlocking.leave();
                 // Steps that are queued on that version have yet to hear of it.
                 platform.after(Duration.ofMillis(1)).join();
             }

@@ -10,6 +10,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
+import io.waybill.catalog.Loads;
 import io.waybill.catalog.Operation;
 import io.waybill.catalog.Reply;
 import io.waybill.catalog.Request;
@@ -30,7 +31,6 @@ import io.waybill.ledger.Rows;
 import io.waybill.tables.Receipt;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.cleanup.ExpiredLists;
-import io.waybill.tables.files.Parallel;
 import io.waybill.tables.files.Warehouse;
 import io.waybill.tables.gzip.ExtendedObject;
 import io.waybill.tables.gzip.Segment;
@@ -97,7 +97,7 @@ public final class TableReads {
     }
 
     public Reply exists(Request request) {
-        Parallel.await(ledger.sync());
+        Loads.awaitReadIndex(ledger);
         resolve(request.table(), Naming.of(ledger.rows(), request.table()));
         return Reply.noContent();
     }
@@ -215,7 +215,7 @@ public final class TableReads {
 
     /** The history that an earlier answer deferred. It belongs to that load, so it takes no turn. */
     private Reply historyUntil(Request request) {
-        Parallel.await(ledger.sync());
+        Loads.awaitReadIndex(ledger);
         return pipeline.untilDecided(() -> {
             TableState table = newest(request.table(), false);
             if (table == null) {
@@ -357,7 +357,7 @@ public final class TableReads {
     }
 
     private Reply fromNewest(Request request, boolean withFile, Function<TableState, Reply> render) {
-        Parallel.await(ledger.sync());
+        Loads.awaitReadIndex(ledger);
         turns.beforeLoad(request.table(), request.caller().client());
         return pipeline.untilDecided(() -> {
             TableState table = newest(request.table(), withFile);

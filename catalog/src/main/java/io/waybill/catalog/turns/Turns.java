@@ -10,6 +10,7 @@ import io.waybill.catalog.Waits;
 import io.waybill.catalog.loans.Borrower;
 import io.waybill.catalog.names.Names;
 import io.waybill.ledger.Ledger;
+import io.waybill.ledger.NonBlocking;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -155,6 +156,7 @@ public final class Turns {
             }
         }
         if (claim != null) {
+            NonBlocking.leave();
             if (!lines.isHeldBy(table, client)) {
                 redeem(table, claim);
             }

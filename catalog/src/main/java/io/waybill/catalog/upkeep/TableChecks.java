@@ -12,6 +12,7 @@ import io.waybill.catalog.owner.Changed;
 import io.waybill.catalog.owner.Pipeline;
 import io.waybill.ledger.Gap;
 import io.waybill.ledger.Ledger;
+import io.waybill.ledger.NonBlocking;
 import io.waybill.ledger.UnavailableException;
 import io.waybill.ledger.Verdict;
 import io.waybill.protocol.Problem;
@@ -144,6 +145,7 @@ public final class TableChecks {
         if (!(Objects.equals(naming.tableId(), tableId)
                 ? naming.isOfCheckedTable(ledger)
                 : CheckRow.isChecked(ledger, tableId))) {
+            NonBlocking.leave();
             awaitChecks(List.of(new Changed(tableId, name)), reason -> new Refusal(Problem.UNPROCESSABLE, reason));
         }
     }

@@ -5,6 +5,7 @@ import static io.waybill.catalog.simulation.Weather.Fault.LOST_REPLY;
 import static io.waybill.catalog.simulation.Weather.Fault.SECOND_OWNER;
 
 import io.waybill.catalog.Catalog;
+import io.waybill.catalog.Loads;
 import io.waybill.catalog.Reply;
 import io.waybill.catalog.Request;
 import io.waybill.catalog.Settings;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -58,8 +60,7 @@ final class Cluster {
             String id = route(request);
             Node node = nodes.get(id);
             Request received = Requests.received(request, Keys.mint(scheduler.millis(), scheduler.random));
-            node.machine.execute(() -> {
-                Reply reply = node.catalog.handle(received);
+            serve(node, received, reply -> {
                 scheduler.trace("%s answers %s of %s %s with %d"
                         .formatted(id, request.operation(), request.caller().client(), request.name(), reply.status()));
                 witness.accept(reply);
@@ -68,6 +69,27 @@ final class Cluster {
             });
         });
         return result;
+    }
+
+    /** As on a real node, most loads are tried on an event loop. Some get a thread, as forwarded ones do. */
+    private void serve(Node node, Request request, Consumer<Reply> answer) {
+        node.machine.execute(() -> {
+            if (!Loads.serves(request) || scheduler.chance(0.2)) {
+                answer.accept(node.catalog.handle(request));
+                return;
+            }
+            Executor threads = task -> {
+                world.coverage.add("load left its loop");
+                node.machine.execute(task);
+            };
+            Executor loop = task -> {
+                world.coverage.add("load tried on a loop");
+                node.machine.executeOnLoop(task);
+            };
+            answer.accept(new Loads(node.decorated, threads, node.catalog::handle)
+                    .serve(request, loop)
+                    .join());
+        });
     }
 
     /** Kills, freezes or cuts off a node for a while. Its tables move to the others, unless that goes unnoticed. */

@@ -24,6 +24,8 @@ final class Scheduler {
             Instant.parse("2030-01-01T00:00:00Z").toEpochMilli();
     private static final boolean VERBOSE = Boolean.getBoolean("simulation.trace");
 
+    private static final ScopedValue<int[]> WAITS_ON_LOOP = ScopedValue.newInstance();
+
     private record Event(long atNanos, long order, Machine machine, Runnable task) {}
 
     final Random random;
@@ -98,6 +100,26 @@ final class Scheduler {
         @Override
         public void execute(Runnable task) {
             SteppedThread.start(task, step -> schedule(delay(0.05), step), e -> failure.compareAndSet(null, e));
+        }
+
+        /** Runs a task that may be preempted, but that fails the run if it waits for anything. */
+        void executeOnLoop(Runnable task) {
+            int[] waits = {-1};
+            SteppedThread.start(
+                    () -> ScopedValue.where(WAITS_ON_LOOP, waits).run(task),
+                    step -> {
+                        if (++waits[0] > 0) {
+                            failure.compareAndSet(null, new AssertionError("An event loop has waited"));
+                        }
+                        schedule(delay(0.05), step);
+                    },
+                    e -> failure.compareAndSet(null, e));
+        }
+
+        /** Puts the current thread aside, which is no wait of its own. */
+        void preempt(Duration time) {
+            WAITS_ON_LOOP.orElse(new int[1])[0]--;
+            sleep(time);
         }
 
         @Override

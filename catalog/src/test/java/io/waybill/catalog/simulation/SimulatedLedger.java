@@ -10,6 +10,7 @@ import static io.waybill.catalog.simulation.Weather.Fault.UNKNOWN_OUTCOME;
 import io.waybill.ledger.Command;
 import io.waybill.ledger.KeyRecord;
 import io.waybill.ledger.Ledger;
+import io.waybill.ledger.NonBlocking;
 import io.waybill.ledger.Rows;
 import io.waybill.ledger.UnavailableException;
 import io.waybill.ledger.Verdict;
@@ -109,6 +110,7 @@ final class SimulatedLedger extends LoneLedger {
         return new Rows() {
             @Override
             public byte[] get(byte[] key) {
+                mayReachDisk();
                 return drifted().rows().get(key);
             }
 
@@ -128,6 +130,7 @@ final class SimulatedLedger extends LoneLedger {
 
             @Override
             public byte[] note(byte[] key) {
+                mayReachDisk();
                 return drifted().rows().note(key);
             }
         };
@@ -159,10 +162,16 @@ final class SimulatedLedger extends LoneLedger {
         return replica.restoredAtMillis();
     }
 
+    private void mayReachDisk() {
+        if (world.weather.strikes(FORGOTTEN_RECORD)) {
+            NonBlocking.leave();
+        }
+    }
+
     /** Threads switch only where they wait, so every read is a chance for other threads, and the rows, to move on. */
     private Replica drifted() {
         if (world.weather.strikes(PREEMPTION) && SteppedThread.mayWait()) {
-            node.sleep(scheduler.delay(pauseMillis));
+            node.preempt(scheduler.delay(pauseMillis));
         }
         if (readers == 0 && isFollowing() && appliedIndex() < world.log.lastIndex() && scheduler.chance(0.2)) {
             applyThrough(appliedIndex() + 1);

@@ -62,6 +62,7 @@ class SimulationTest {
                             "missing file in APPEND_TRANSACTION",
                             "missing file in COMMIT_TABLE",
                             "missing file in COMMIT_TRANSACTION")
+                    .contains("load tried on a loop", "load left its loop")
                     .contains("dry run exact", "file collected under faults", "collected to the last file")
                     .contains("snapshots expired", "catalog's file deleted", "retry within a day", "retry after a day");
         }

@@ -1,5 +1,6 @@
 package io.waybill.ledger.store;
 
+import io.waybill.ledger.NonBlocking;
 import io.waybill.ledger.UnavailableException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -50,6 +51,7 @@ final class DiskBackend implements Backend {
     }
 
     <T extends @Nullable Object> T with(Function<Database, T> work) {
+        NonBlocking.leave();
         lock.readLock().lock();
         try {
             Database open = database;

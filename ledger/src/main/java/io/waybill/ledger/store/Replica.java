@@ -6,6 +6,7 @@ import io.waybill.ledger.Condition;
 import io.waybill.ledger.Edit;
 import io.waybill.ledger.Feed;
 import io.waybill.ledger.KeyRecord;
+import io.waybill.ledger.NonBlocking;
 import io.waybill.ledger.Rows;
 import io.waybill.ledger.Verdict;
 import java.time.Duration;
@@ -109,6 +110,7 @@ public sealed class Replica permits Store {
 
     /** See {@link io.waybill.ledger.Ledger#read}. */
     public <T> T read(Function<Rows, T> reader) {
+        NonBlocking.leave(); // A frozen view is for many rows.
         return backend.frozen(
                 view -> reader.apply(new RowsOf(view, () -> Position.of(view).timeMillis())));
     }

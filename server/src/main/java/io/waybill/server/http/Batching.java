@@ -57,11 +57,13 @@ public final class Batching implements MeterBinder, AutoCloseable {
         try {
             for (long tick = 0; ; tick++) {
                 long started = Threads.started();
+                long spared = Threads.spared();
                 long since = System.nanoTime();
                 Thread.sleep(policy.isBusy() ? BUSY_TICK : IDLE_TICK);
-                policy.noteThreads(
+                policy.noteRequests(
                         Duration.ofNanos(System.nanoTime() - since),
                         Threads.started() - started,
+                        Threads.spared() - spared,
                         scheduler.getQueuedVirtualThreadCount());
                 if (policy.isBusy() && tick % TICKS_PER_READING == 0) {
                     policy.noteMachine(system.getCpuLoad(), storageTime.get());

@@ -45,10 +45,11 @@ final class BatchingPolicy {
      * If nothing has started, the few carriers may all be held by long tasks, so the others return at once.
      *
      * @param started the requests' threads that have started in that time
+     * @param onLoops the requests that needed none
      * @param queued the virtual threads that now wait for a carrier
      */
-    void noteThreads(Duration elapsed, long started, long queued) {
-        rate += SMOOTHING * (started * 1e9 / elapsed.toNanos() - rate);
+    void noteRequests(Duration elapsed, long started, long onLoops, long queued) {
+        rate += SMOOTHING * ((started + onLoops) * 1e9 / elapsed.toNanos() - rate);
         double wanted = carriers + CARRIERS_PER_SAMPLE * (queued / (QUEUED_PER_CARRIER * carriers) - 1);
         carriers = isBusy() && started > 0
                 ? Math.clamp(wanted, Math.min(FEWEST_CARRIERS, mostCarriers), mostCarriers)

@@ -3,6 +3,7 @@ package io.waybill.server.http;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.collect.Streams;
+import io.vertx.core.Context;
 import io.vertx.core.Vertx;
 import io.vertx.core.internal.VertxInternal;
 import java.lang.management.ManagementFactory;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
 import jdk.management.VirtualThreadSchedulerMXBean;
+import org.jspecify.annotations.Nullable;
 
 /** Waking another thread costs more than handling a small message, and a large one would hold up an event loop. */
 public final class Threads {
@@ -24,12 +26,28 @@ public final class Threads {
         task.run();
     });
 
+    private static final LongAdder SPARED = new LongAdder();
+
     private static final int SMALL_BYTES = 64 << 10;
 
     private Threads() {}
 
     static long started() {
         return STARTED.sum();
+    }
+
+    /** How many requests have been served on {@link #loop}. */
+    static long spared() {
+        return SPARED.sum();
+    }
+
+    /** Serves a request on the HTTP event loop that calls this, in place of a thread. Null on any other thread. */
+    public static @Nullable Executor loop() {
+        if (!Context.isOnEventLoopThread() || !(Vertx.currentContext() instanceof Context context)) {
+            return null;
+        }
+        SPARED.increment();
+        return task -> context.runOnContext(_ -> task.run());
     }
 
     /** For each event loop, what runs a task in its next round. A task that is not scheduled would run in this one. */

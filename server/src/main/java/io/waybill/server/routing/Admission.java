@@ -7,11 +7,13 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
+import io.waybill.catalog.Loads;
 import io.waybill.catalog.Operation;
 import io.waybill.catalog.Reply;
 import io.waybill.catalog.Request;
 import io.waybill.catalog.owner.Stages;
 import io.waybill.protocol.Problem;
+import io.waybill.server.http.Threads;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -23,6 +25,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
@@ -63,6 +66,9 @@ public final class Admission {
 
     /** Given a request as it arrives, and its reply, this makes the work that completes that reply. */
     private final BiFunction<Request, CompletableFuture<Reply>, Runnable> workOf;
+
+    /** Null if every request gets its capacity's thread. */
+    private @Nullable Loads loads;
 
     private final Predicate<Request> isReplay;
     private final Capacity capacity;
@@ -163,6 +169,12 @@ public final class Admission {
                     .handle((answer, failure) ->
                             failure == null ? reply.complete(answer) : reply.completeExceptionally(failure));
         });
+    }
+
+    /** Has the loads that start on an event loop served there. */
+    public Admission withLoads(Loads onLoops) {
+        loads = onLoops;
+        return this;
     }
 
     /**
@@ -280,6 +292,13 @@ public final class Admission {
     }
 
     private void start(Waiter waiter) {
+        if (loads != null && Loads.serves(waiter.request) && Threads.loop() instanceof Executor loop) {
+            var _ = loads.serve(waiter.request, loop).handle((reply, failure) -> {
+                leaveTable(waiter);
+                return failure == null ? waiter.reply.complete(reply) : waiter.reply.completeExceptionally(failure);
+            });
+            return;
+        }
         Runnable work = () -> {
             try {
                 waiter.work.run();

@@ -26,7 +26,7 @@ class BatchingPolicyTest {
     void onlyABusyNodeThatIsShortOfCpuPausesAndForAFractionOfARequestToStorage(
             int requestsPerSecond, double load, int storageMillis, long pauseMicros) {
         for (int tick = 0; tick < 100; tick++) {
-            policy.noteThreads(TICK, requestsPerSecond / 100, 0);
+            policy.noteRequests(TICK, requestsPerSecond / 100, 0, 0);
             policy.noteMachine(load, Duration.ofMillis(storageMillis));
         }
 
@@ -62,7 +62,7 @@ class BatchingPolicyTest {
 
     private void sample(int times, long started, long queued) {
         for (int tick = 0; tick < times; tick++) {
-            policy.noteThreads(TICK, started, queued);
+            policy.noteRequests(TICK, started, 0, queued);
         }
     }
 }

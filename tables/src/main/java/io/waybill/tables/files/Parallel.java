@@ -3,6 +3,7 @@ package io.waybill.tables.files;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Throwables;
+import io.waybill.ledger.NonBlocking;
 import io.waybill.tables.memory.Reservation;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -72,6 +73,7 @@ public final class Parallel {
     /** Waits for a future, and throws its failure as it was thrown. */
     public static <T> T await(CompletableFuture<T> future) {
         if (!future.isDone()) {
+            NonBlocking.leave();
             CriticalSection.leave();
         }
         return join(future);

@@ -1,5 +1,6 @@
 package io.waybill.tables.memory;
 
+import io.waybill.ledger.NonBlocking;
 import io.waybill.protocol.Problem;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
@@ -11,6 +12,9 @@ public final class Reservation {
 
     /** Memory is reserved in steps. The first also stands for the request's thread, so that those who wait count too. */
     private static final long STEP_BYTES = 16 << 10;
+
+    /** Work takes time in proportion to its memory, and more than this would hold an event loop for milliseconds. */
+    private static final long MOST_ON_A_LOOP = 128 << 10;
 
     private static final long BYTES_PER_JSON_BYTE = 3;
     private static final long BYTES_PER_JSON_VALUE = 100;
@@ -99,6 +103,9 @@ public final class Reservation {
     /** A denial stands, so that all of the request's threads stop. */
     private synchronized void grow(long bytes) {
         used += bytes;
+        if (used > MOST_ON_A_LOOP) {
+            NonBlocking.leave();
+        }
         if (denial == null && used > limit) {
             denial = new NoRoom(pastLimit, reason.formatted(limit >> 20));
         } else if (denial == null && !ended && used > held) {

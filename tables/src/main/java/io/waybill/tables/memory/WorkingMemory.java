@@ -3,6 +3,7 @@ package io.waybill.tables.memory;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.waybill.ledger.NonBlocking;
 import io.waybill.protocol.Problem;
 import java.time.Duration;
 import java.util.function.Supplier;
@@ -55,6 +56,7 @@ public final class WorkingMemory {
                 if (left <= 0) {
                     return false;
                 }
+                NonBlocking.leave();
                 NANOSECONDS.timedWait(this, left);
             }
             reserved += bytes;

@@ -3,6 +3,7 @@ package io.waybill.tables.state;
 import static java.util.Objects.requireNonNull;
 
 import io.waybill.ledger.Ledger;
+import io.waybill.ledger.NonBlocking;
 import io.waybill.ledger.Rows;
 import io.waybill.tables.files.CriticalSection;
 import java.util.List;
@@ -130,6 +131,7 @@ final class UnreadHistory {
 
     List<Chunk> chunks() {
         if (chunks == null) {
+            NonBlocking.leave();
             if (stored > MAX_READ_UNDER_LOCK) {
                 CriticalSection.leave();
             }
