@@ -205,6 +205,10 @@ paths:
             For display. The answer then holds `sizes`, and `metadata` with only this many entries of each list. With
             `until`, those that came after that version are left out too.
           schema: { type: integer, minimum: 1 }
+        - name: settings
+          in: query
+          description: With `newest`. The answer also has `settings`.
+          schema: { type: boolean }
         - name: until
           in: query
           description: |
@@ -717,6 +721,15 @@ components:
         window: { type: integer, description: The size of the table's window. This answer is not bound by it. }
         window-location: { type: string, description: 'With a window, the file is here and not in `metadata-location`.' }
         expired: { type: integer, description: 'With a window, as in a page of `history`.' }
+        settings:
+          type: array
+          description: With `settings=true`. Every property in force. A load of a namespace takes that parameter too.
+          items:
+            type: object
+            properties:
+              name: { type: string }
+              value: { type: string }
+              source: { type: string, description: '`table`, `namespace NAME`, `catalog`, `profile`, `default` or `shown`.' }
         principals:
           type: object
           description: With `newest`. By snapshot id, who committed it, if that is known.

@@ -274,8 +274,7 @@ public final class Catalog {
             case VIEW_EXISTS -> synced(rows -> Views.exists(rows, request.table()));
             case LIST_NAMESPACES -> synced(rows -> Namespaces.list(rows, request));
             case LOAD_NAMESPACE ->
-                synced(rows ->
-                        Namespaces.load(rows, request.namespace(), new NamespaceLocations(rows, warehouse, request)));
+                synced(rows -> Namespaces.load(rows, request, new NamespaceLocations(rows, warehouse, request)));
             case NAMESPACE_EXISTS -> synced(rows -> Namespaces.exists(rows, request.namespace()));
             case LOOK_UP_KEY ->
                 Reply.json(decider.lookUp(request.name(), request.caller().principal()));

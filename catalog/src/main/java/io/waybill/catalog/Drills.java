@@ -17,6 +17,15 @@ public final class Drills {
         return change != Operation.ACCEPT_TABLE && ledger.isDrill();
     }
 
+    /**
+     * Whether clients must not delete a table's files. Those that a drill knows are the live cluster's.
+     *
+     * @param otherwise the answer in any other cluster
+     */
+    public static boolean forbidDeletion(Ledger ledger, boolean otherwise) {
+        return otherwise || ledger.isDrill();
+    }
+
     public static Refusal refusal() {
         return new Refusal(
                 Problem.CANNOT_TELL,

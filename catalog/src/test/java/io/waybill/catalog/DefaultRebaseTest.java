@@ -4,10 +4,14 @@ import static io.waybill.catalog.EngineStatement.COMPACTION;
 import static io.waybill.catalog.EngineStatement.COMPACTION_OF_DELETES;
 import static io.waybill.catalog.EngineStatement.FLINK_APPEND;
 import static io.waybill.catalog.EngineStatement.FLINK_UPSERT;
+import static io.waybill.catalog.EngineStatement.NEWER_SPARK_INSERT;
+import static io.waybill.catalog.EngineStatement.OLDER_SPARK_MERGE_THAT_ONLY_INSERTS;
 import static io.waybill.catalog.EngineStatement.SPARK_COPY_ON_WRITE_MERGE;
+import static io.waybill.catalog.EngineStatement.SPARK_INSERT;
 import static io.waybill.catalog.EngineStatement.SPARK_MERGE_ON_READ_DELETE;
 import static io.waybill.catalog.EngineStatement.SPARK_MERGE_THAT_ONLY_INSERTS;
 import static io.waybill.catalog.EngineStatement.SPARK_STREAMS_APPEND;
+import static io.waybill.catalog.EngineStatement.TRINO_MERGE_THAT_ONLY_INSERTS;
 import static io.waybill.catalog.EngineStatement.TRINO_UPDATE;
 import static io.waybill.catalog.ScannedFiles.SAME_THREAD;
 import static io.waybill.catalog.ScannedFiles.describe;
@@ -43,9 +47,16 @@ import org.junit.jupiter.params.provider.CsvSource;
 class DefaultRebaseTest {
     private static final int SEEDS = Integer.getInteger("seeds", 2);
     private static final int STEPS = 160;
-    private static final List<EngineStatement> BLIND = List.of(SPARK_STREAMS_APPEND, FLINK_APPEND, FLINK_UPSERT);
-    private static final List<EngineStatement> ROW_LEVEL =
-            List.of(SPARK_MERGE_THAT_ONLY_INSERTS, SPARK_COPY_ON_WRITE_MERGE, SPARK_MERGE_ON_READ_DELETE, TRINO_UPDATE);
+    private static final List<EngineStatement> BLIND =
+            List.of(NEWER_SPARK_INSERT, SPARK_STREAMS_APPEND, FLINK_APPEND, FLINK_UPSERT);
+    private static final List<EngineStatement> BY_ISOLATION = List.of(
+            SPARK_INSERT,
+            OLDER_SPARK_MERGE_THAT_ONLY_INSERTS,
+            TRINO_MERGE_THAT_ONLY_INSERTS,
+            SPARK_MERGE_THAT_ONLY_INSERTS,
+            SPARK_COPY_ON_WRITE_MERGE,
+            SPARK_MERGE_ON_READ_DELETE,
+            TRINO_UPDATE);
 
     private final TestCatalog catalog = new TestCatalog();
     private final Set<EngineStatement> passAppends = EnumSet.of(COMPACTION, COMPACTION_OF_DELETES);
@@ -59,7 +70,7 @@ class DefaultRebaseTest {
     @CsvSource({"2, serializable", "3, serializable", "2, snapshot", "3, snapshot"})
     void aStatementIsRebasedOnlyWhereItsOwnRetryLeavesTheSameRows(int format, String isolation) throws IOException {
         passAppends.addAll(BLIND);
-        passAppends.addAll(isolation.equals("snapshot") ? ROW_LEVEL : List.of());
+        passAppends.addAll(isolation.equals("snapshot") ? BY_ISOLATION : List.of());
         try (InMemoryCatalog plain = new InMemoryCatalog()) {
             plain.initialize("plain", Map.of("warehouse", catalog.warehouse + "/plain"));
             plain.createNamespace(TestCatalog.NAMESPACE);

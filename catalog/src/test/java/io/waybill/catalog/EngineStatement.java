@@ -21,6 +21,7 @@ import org.apache.iceberg.util.ContentFileUtil;
 @SuppressWarnings("ImmutableEnumChecker")
 enum EngineStatement {
     SPARK_INSERT(Labels.SPARK, Plan::append),
+    NEWER_SPARK_INSERT(Labels.SPARK + " spark.insert.num-inserted-rows=1", Plan::append),
     SPARK_STREAMS_APPEND(Labels.SPARK + " spark.sql.streaming.epochId=1", Plan::append),
     SPARK_MERGE_THAT_ONLY_INSERTS(Labels.SPARK_MERGE, Plan::mergeThatOnlyInserts),
     SPARK_COPY_ON_WRITE_MERGE(Labels.SPARK_MERGE, Plan::copyOnWrite),

@@ -46,6 +46,10 @@ class ProtectionTest {
             waybill.managed=true waybill.expire.enabled=false           | waybill.expire.enabled=true
             waybill.managed=true waybill.expire.enabled=false           | history.expire.max-snapshot-age-ms=1000
             waybill.expire.enabled=true                                 | waybill.expire.enabled=false
+            a=b                                                         | waybill.profile=streaming
+            waybill.profile=streaming                                   | waybill.profile=none waybill.managed=true
+            waybill.profile=streaming                                   | waybill.managed=false
+            waybill.profile=streaming                                   | history.expire.max-snapshot-age-ms=1000
             gc.enabled=false                                            | gc.enabled=true
             gc.enabled=false                                            | gc.enabled=yes waybill.expire.enabled=true
             """)
@@ -132,9 +136,10 @@ class ProtectionTest {
         assertThat(created.status()).as(text(created)).isEqualTo(200);
     }
 
-    @Test
-    void aWriterMayWriteBackWhatItWasShown() {
-        setOnNamespace(MANAGED);
+    @ParameterizedTest
+    @ValueSource(strings = {MANAGED, "waybill.profile=streaming"})
+    void aWriterMayWriteBackWhatItWasShown(String inherited) {
+        setOnNamespace(inherited);
         Table table = catalog.create("t", Map.of());
 
         Reply reply =

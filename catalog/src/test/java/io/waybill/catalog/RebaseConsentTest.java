@@ -2,6 +2,7 @@ package io.waybill.catalog;
 
 import static io.waybill.catalog.EngineStatement.FLINK_UPSERT;
 import static io.waybill.catalog.EngineStatement.SPARK_COPY_ON_WRITE_UPDATE;
+import static io.waybill.catalog.EngineStatement.SPARK_INSERT;
 import static io.waybill.catalog.EngineStatement.SPARK_INSERT_OVERWRITE;
 import static io.waybill.catalog.EngineStatement.SPARK_STREAMS_APPEND;
 import static io.waybill.catalog.EngineStatement.TRINO_MERGE_THAT_ONLY_INSERTS;
@@ -19,6 +20,7 @@ import io.waybill.protocol.Checks;
 import io.waybill.tables.manifest.Manifest;
 import io.waybill.tables.manifest.ManifestListReader;
 import io.waybill.tables.manifest.ManifestListWriter;
+import io.waybill.tables.state.Profile;
 import io.waybill.tables.state.SnapshotInfo;
 import java.io.IOException;
 import java.time.Duration;
@@ -41,7 +43,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What each word of a writer or an owner adds to the default rebase, or takes from it, and what a 409 says of them. */
 class RebaseConsentTest {
-    private static final Pattern SETTING = Pattern.compile("([\\w.-]+)=(true|snapshot)");
+    private static final Pattern SETTING = Pattern.compile("([\\w.-]+)=(true|snapshot|streaming)");
 
     private final TestCatalog catalog = new TestCatalog();
     private final Table table = catalog.create("t", Map.of());
@@ -249,6 +251,41 @@ class RebaseConsentTest {
         assertThat(send(late).status()).isEqualTo(409);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            SPARK_INSERT                      | SPARK_INSERT | ''            | 200
+            TRINO_MERGE_THAT_ONLY_INSERTS     | FLINK_APPEND | ''            | 200
+            TRINO_UPDATE                      | SPARK_INSERT | ''            | 200
+            SPARK_INSERT                      | TRINO_UPDATE | ''            | 409
+            SPARK_INSERT                      | FLINK_UPSERT | no-merges     | 200
+            TRINO_UPDATE                      | FLINK_UPSERT | no-merges     | 409
+            INSERT_BY_A_PROGRAM_IN_SPARKS_JVM | SPARK_INSERT | ''            | 409
+            INSERT_BY_A_PROGRAM_IN_SPARKS_JVM | SPARK_INSERT | no-overwrites | 409
+            """)
+    void theProfileGivesOnlyWhatItsIsolationDoes(
+            EngineStatement late, EngineStatement winner, String word, int status) {
+        set(Profile.PROPERTY, Profile.STREAMING);
+        if (!word.isEmpty()) {
+            set("waybill.rebase." + word, "true");
+        }
+        Prepared overtaken = prepare(late);
+        assertLands(prepare(winner));
+
+        assertThat(send(overtaken).status()).isEqualTo(status);
+    }
+
+    @Test
+    void oneSerializableLevelKeepsAStreamingTableStrictAndTheConflictDoesNotNameTheProfile() {
+        set(Profile.PROPERTY, Profile.STREAMING);
+        set("write.merge.isolation-level", "serializable");
+        Prepared late = prepare(SPARK_INSERT);
+        catalog.append("t");
+
+        assertThat(text(send(late)))
+                .contains("409", "write.merge.isolation-level=snapshot")
+                .doesNotContain(Profile.PROPERTY);
+    }
+
     @Test
     void snapshotIsolationCountsOnlyIfAllThreeLevelsHaveIt() {
         set("write.update.isolation-level", "snapshot");
@@ -262,14 +299,14 @@ class RebaseConsentTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             true  | TRINO_MERGE_THAT_ONLY_INSERTS | FLINK_UPSERT                  | no-merges
-            true  | TRINO_MERGE_THAT_ONLY_INSERTS | SPARK_STREAMS_APPEND          | no-merges over-appends
-            true  | TRINO_UPDATE                  | TRINO_MERGE_THAT_ONLY_INSERTS | delete update merge
-            true  | TRINO_UPDATE                  | SPARK_STREAMS_APPEND          | delete update merge over-appends
+            true  | TRINO_MERGE_THAT_ONLY_INSERTS | SPARK_STREAMS_APPEND          | no-merges profile delete update merge over-appends
+            true  | TRINO_UPDATE                  | TRINO_MERGE_THAT_ONLY_INSERTS | profile delete update merge
+            true  | TRINO_UPDATE                  | SPARK_STREAMS_APPEND          | profile delete update merge over-appends
             true  | TRINO_UPDATE                  | FLINK_UPSERT                  | ''
             true  | SPARK_INSERT_OVERWRITE        | FLINK_APPEND                  | over-appends
             true  | SPARK_INSERT_OVERWRITE        | SPARK_MERGE_THAT_ONLY_INSERTS | ''
             false | SPARK_STREAMS_APPEND          | TRINO_UPDATE                  | enabled
-            true  | SPARK_INSERT                  | SPARK_INSERT                  | no-merges
+            true  | SPARK_INSERT                  | SPARK_INSERT                  | no-merges profile delete update merge
             true  | INSERT_BY_A_PROGRAM_IN_SPARKS_JVM | TRINO_UPDATE              | no-merges no-overwrites
             false | TRINO_MERGE_THAT_ONLY_INSERTS | TRINO_UPDATE                  | enabled no-merges
             false | SPARK_INSERT_OVERWRITE        | TRINO_UPDATE                  | ''
@@ -284,7 +321,7 @@ class RebaseConsentTest {
         List<MatchResult> advice = SETTING.matcher(text(refusal)).results().toList();
         assertThat(refusal.status()).isEqualTo(409);
         assertThat(advice)
-                .map(it -> it.group(1).replaceAll("waybill.rebase.|^write.|.isolation-level", ""))
+                .map(it -> it.group(1).replaceAll("waybill.(rebase.)?|^write.|.isolation-level", ""))
                 .isEqualTo(Splitter.on(' ').omitEmptyStrings().splitToList(expected));
         advice.forEach(it -> set(it.group(1), it.group(2)));
         assertThat(send(late).status()).isEqualTo(advice.isEmpty() ? 409 : 200);

@@ -12,7 +12,6 @@ import io.waybill.tables.files.Parallel;
 import io.waybill.tables.state.Head;
 import io.waybill.tables.state.TableCounts;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -46,7 +45,7 @@ public final class HealthScan {
     /** Each table's counts as last read, which hold for as long as its version is the same. */
     private final Map<TableIdentifier, TableCounts> known = new ConcurrentHashMap<>();
 
-    private record Listed(TableIdentifier name, long id, Map<String, String> inherited) {}
+    private record Listed(TableIdentifier name, long id, Inherited inherited) {}
 
     /**
      * @param workers platform threads. A scan never blocks, so on virtual ones it would keep commits from their carriers
@@ -123,9 +122,7 @@ public final class HealthScan {
         List<Listed> tables = new ArrayList<>();
         return Parallel.await(read(rows -> {
             Consumer<Namespace> visitor = namespace -> {
-                Inherited above = Inherited.from(rows, namespace);
-                Map<String, String> inherited = new HashMap<>();
-                TableHealth.INHERITED.forEach(name -> inherited.computeIfAbsent(name, above::get));
+                Inherited inherited = Inherited.from(rows, namespace);
                 Names.forEachTable(rows, namespace, (name, id) -> {
                     if (wanted.test(name)) {
                         tables.add(new Listed(name, id, inherited));

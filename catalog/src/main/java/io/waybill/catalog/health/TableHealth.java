@@ -9,9 +9,11 @@ import static java.util.Objects.requireNonNullElse;
 import static org.apache.iceberg.TableProperties.WRITE_TARGET_FILE_SIZE_BYTES;
 import static org.apache.iceberg.TableProperties.WRITE_TARGET_FILE_SIZE_BYTES_DEFAULT;
 
+import io.waybill.catalog.names.Inherited;
 import io.waybill.catalog.names.Managed;
 import io.waybill.protocol.Finding;
 import io.waybill.tables.cleanup.Retention;
+import io.waybill.tables.state.Profile;
 import io.waybill.tables.state.TableCounts;
 import io.waybill.tables.state.WindowRule;
 import java.util.Collections;
@@ -20,7 +22,6 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.jspecify.annotations.Nullable;
 
@@ -38,13 +39,17 @@ public record TableHealth(
             .thenComparingDouble(TableHealth::score)
             .reversed();
 
-    /** The properties that a judgement rests on, and that a table may take from its namespace. */
-    static final List<String> INHERITED = List.of(Retention.ENABLED, Managed.PROPERTY, WindowRule.SIZE, WindowRule.AGE);
-
     /** All that a judgement rests on. */
-    static final List<String> PROPERTIES = Stream.concat(
-                    INHERITED.stream(), Stream.of(WRITE_TARGET_FILE_SIZE_BYTES, SMALL_FILES_LEFT, DELETE_FILES_LEFT))
-            .toList();
+    static final List<String> PROPERTIES = List.of(
+            Profile.PROPERTY,
+            Profile.UPKEEP,
+            Retention.ENABLED,
+            Managed.PROPERTY,
+            WindowRule.SIZE,
+            WindowRule.AGE,
+            WRITE_TARGET_FILE_SIZE_BYTES,
+            SMALL_FILES_LEFT,
+            DELETE_FILES_LEFT);
 
     /** Each load and commit of a stock client then carries about a megabyte. */
     private static final double SNAPSHOTS_THRESHOLD = 10_000;
@@ -52,9 +57,8 @@ public record TableHealth(
     /** A table that grows steadily then has three times as long left as it has taken. */
     private static final double LIMIT_THRESHOLD = 0.25;
 
-    static TableHealth of(TableIdentifier name, TableCounts counts, Map<String, String> inherited) {
-        Function<String, @Nullable String> properties =
-                it -> counts.properties().getOrDefault(it, inherited.get(it));
+    static TableHealth of(TableIdentifier name, TableCounts counts, Inherited inherited) {
+        Function<String, @Nullable String> properties = it -> inherited.get(counts.properties(), it);
         long shown = counts.shownUnder(WindowRule.of(properties));
         boolean isManaged = Boolean.parseBoolean(properties.apply(Managed.PROPERTY));
         Map<Finding, Double> scores = scoresOfFiles(counts);

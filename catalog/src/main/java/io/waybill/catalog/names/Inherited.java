@@ -3,6 +3,7 @@ package io.waybill.catalog.names;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Maps;
 import com.google.common.primitives.Bytes;
 import io.waybill.catalog.keys.Transaction;
 import io.waybill.ledger.Derivation;
@@ -11,10 +12,13 @@ import io.waybill.ledger.Rows;
 import io.waybill.tables.commit.rebase.RebaseConsent;
 import io.waybill.tables.files.Parallel;
 import io.waybill.tables.state.Definition;
+import io.waybill.tables.state.Profile;
 import io.waybill.tables.state.WindowRule;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -22,12 +26,18 @@ import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.catalog.Namespace;
 import org.jspecify.annotations.Nullable;
 
-/** The properties that a table takes from its namespace, from those around that, and last from the catalog. */
+/**
+ * Resolves a table's settings. Each is the table's own, or else that of its namespace, of those around that, of the catalog,
+ * and last of the {@link Profile} that is in force.
+ */
 public final class Inherited {
     private static final CompletableFuture<Void> READY = CompletableFuture.completedFuture(null);
 
     private static final Derivation<Namespace, List<Level>> LEVELS =
             new Derivation<>("inherited", (rows, namespace) -> read(rows::get, namespace));
+
+    /** For what a table's own properties say by themselves. */
+    static final Inherited NOTHING = new Inherited(List::of, READY);
 
     /** The namespaces that have a row, the nearest first. */
     private final Supplier<List<Level>> levels;
@@ -39,10 +49,12 @@ public final class Inherited {
         /** A node does not remember a longer row, so that is parsed only if it may hold the property. */
         private static final int SHORT_BYTES = 2048;
 
+        private final Namespace namespace;
         private final byte[] row;
         private final Supplier<Map<String, String>> properties;
 
-        Level(byte[] row) {
+        Level(Namespace namespace, byte[] row) {
+            this.namespace = namespace;
             this.row = row;
             this.properties = Suppliers.memoize(() -> Namespaces.properties(row));
         }
@@ -65,9 +77,10 @@ public final class Inherited {
         return new Inherited(() -> ledger.rows().derive(LEVELS, namespace), ledger.sync());
     }
 
-    /** From rows that the caller knows to be recent enough. */
+    /** From rows that the caller knows to be recent enough. They are read now. */
     public static Inherited from(Rows rows, Namespace namespace) {
-        return new Inherited(() -> rows.derive(LEVELS, namespace), READY);
+        List<Level> levels = rows.derive(LEVELS, namespace);
+        return new Inherited(() -> levels, READY);
     }
 
     /** For one reply, which may ask for many properties. It reads the rows when it first needs them, and never again. */
@@ -90,9 +103,10 @@ public final class Inherited {
     private static List<Level> read(Function<byte[], byte @Nullable []> rows, Namespace namespace) {
         List<Level> found = new ArrayList<>();
         for (int levels = Math.min(namespace.length(), Names.MAX_LEVELS); levels >= 0; levels--) {
-            byte[] row = rows.apply(Namespaces.key(Names.first(levels, namespace)));
+            Namespace level = Names.first(levels, namespace);
+            byte[] row = rows.apply(Namespaces.key(level));
             if (row != null) {
-                found.add(new Level(row));
+                found.add(new Level(level, row));
             }
         }
         return found;
@@ -106,25 +120,64 @@ public final class Inherited {
                 || property.equals(TableProperties.GC_ENABLED);
     }
 
+    /** The value in force for a table that sets nothing itself. */
     public @Nullable String get(String property) {
+        return get(Map.of(), property);
+    }
+
+    public @Nullable String get(Definition table, String property) {
+        return get(table.metadata().properties(), property);
+    }
+
+    /** The value in force for a table with these properties of its own. */
+    public @Nullable String get(Map<String, String> own, String property) {
+        String value = own.get(property);
+        if (value != null) {
+            return value;
+        }
+        Parallel.await(current);
+        List<Level> above = levels.get();
+        value = nearest(above, property);
+        String implied = value == null ? Profile.IMPLIED.get(property) : null;
+        if (implied == null) {
+            return value;
+        }
+        String profile = own.get(Profile.PROPERTY);
+        return Profile.isStreaming(profile != null ? profile : nearest(above, Profile.PROPERTY)) ? implied : null;
+    }
+
+    /**
+     * Every property that {@link #get} gives a value, by name.
+     *
+     * @param owner the source of the own ones
+     */
+    public SortedMap<String, Setting> explain(Map<String, String> own, String owner) {
+        SortedMap<String, Setting> settings = new TreeMap<>();
+        own.forEach((name, value) -> settings.put(name, new Setting(name, value, owner)));
         Parallel.await(current);
         for (Level level : levels.get()) {
+            Maps.filterKeys(level.properties.get(), Inherited::applies)
+                    .forEach((name, value) ->
+                            settings.putIfAbsent(name, new Setting(name, value, sourceOf(level.namespace))));
+        }
+        if (Profile.isStreaming(get(own, Profile.PROPERTY))) {
+            Profile.IMPLIED.forEach(
+                    (name, value) -> settings.putIfAbsent(name, new Setting(name, value, Setting.PROFILE)));
+        }
+        return settings;
+    }
+
+    static String sourceOf(Namespace namespace) {
+        return namespace.isEmpty() ? "catalog" : "namespace " + namespace;
+    }
+
+    private static @Nullable String nearest(List<Level> levels, String property) {
+        for (Level level : levels) {
             String value = level.get(property);
             if (value != null) {
                 return value;
             }
         }
         return null;
-    }
-
-    /** The table's own value, or else the inherited one. */
-    public @Nullable String get(Definition table, String property) {
-        return get(table.metadata().properties(), property);
-    }
-
-    @Nullable
-    String get(Map<String, String> own, String property) {
-        String value = own.get(property);
-        return value != null ? value : get(property);
     }
 }

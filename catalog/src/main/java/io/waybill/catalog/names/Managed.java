@@ -34,7 +34,7 @@ public record Managed(Rows rows, Inherited inherited) {
 
     /** For the tables of a namespace, by rows that the caller knows to be recent enough. */
     public static Managed in(Namespace namespace, Rows rows) {
-        return new Managed(rows, Inherited.from(rows, namespace));
+        return new Managed(rows, Inherited.once(rows, namespace));
     }
 
     /**
@@ -52,7 +52,7 @@ public record Managed(Rows rows, Inherited inherited) {
     }
 
     boolean collects(Map<String, String> own) {
-        return Boolean.parseBoolean(own.containsKey(PROPERTY) ? own.get(PROPERTY) : inherited.get(PROPERTY))
+        return Boolean.parseBoolean(inherited.get(own, PROPERTY))
                 && PropertyUtil.propertyAsBoolean(own, GC_ENABLED, true);
     }
 
@@ -73,7 +73,7 @@ public record Managed(Rows rows, Inherited inherited) {
     }
 
     boolean allowsGc(Map<String, String> own) {
-        String nearest = own.containsKey(GC_ENABLED) ? own.get(GC_ENABLED) : inherited.get(GC_ENABLED);
+        String nearest = inherited.get(own, GC_ENABLED);
         return nearest == null || Boolean.parseBoolean(nearest);
     }
 
@@ -100,14 +100,12 @@ public record Managed(Rows rows, Inherited inherited) {
     }
 
     boolean expires(Map<String, String> own) {
-        String enabled = inherited.get(own, Retention.ENABLED);
-        return Boolean.parseBoolean(enabled != null ? enabled : inherited.get(own, PROPERTY));
+        return retentionBy(property -> inherited.get(own, property)) != null;
     }
 
     /** Whether a table asks for a retention itself, which a pause from above or the cluster's format may only put off. */
     public static boolean asksForRetention(Definition table) {
-        Map<String, String> own = table.metadata().properties();
-        return Retention.of(own::get, Boolean.parseBoolean(own.get(PROPERTY))) != null;
+        return retentionBy(property -> Inherited.NOTHING.get(table, property)) != null;
     }
 
     /** Whether a table that sets nothing itself has a retention. */
@@ -115,7 +113,7 @@ public record Managed(Rows rows, Inherited inherited) {
         return retentionBy(inherited::get) != null;
     }
 
-    private @Nullable Retention retentionBy(Function<String, @Nullable String> properties) {
+    private static @Nullable Retention retentionBy(Function<String, @Nullable String> properties) {
         return Retention.of(properties, Boolean.parseBoolean(properties.apply(PROPERTY)));
     }
 }

@@ -104,9 +104,18 @@ public final class Namespaces {
         return Outcome.done();
     }
 
-    public static Reply load(Rows rows, Namespace namespace, NamespaceLocations locations) {
-        return Reply.json(describe(
-                namespace, locations.addTo(namespace, shown(rows.get(key(namespace)), namespace, rows))));
+    public static Reply load(Rows rows, Request request, NamespaceLocations locations) {
+        Namespace namespace = request.namespace();
+        Map<String, String> properties = locations.addTo(namespace, shown(rows.get(key(namespace)), namespace, rows));
+        ObjectNode reply = describe(namespace, properties);
+        if (request.flag("settings")) {
+            reply.putPOJO(
+                    "settings",
+                    Inherited.from(rows, namespace)
+                            .explain(properties, Inherited.sourceOf(namespace))
+                            .values());
+        }
+        return Reply.json(reply);
     }
 
     public static Reply exists(Rows rows, Namespace namespace) {
@@ -195,7 +204,7 @@ public final class Namespaces {
         return Refusal.ifInvalid(() -> body.hasNonNull(field) ? JsonUtil.getStringMap(field, body) : Map.of());
     }
 
-    private static JsonNode describe(Namespace namespace, Map<String, String> properties) {
+    private static ObjectNode describe(Namespace namespace, Map<String, String> properties) {
         return JsonUtil.mapper()
                 .createObjectNode()
                 .putPOJO("namespace", namespace.levels())

@@ -17,9 +17,11 @@ import io.waybill.tables.cleanup.Retention;
 import io.waybill.tables.state.Definition;
 import io.waybill.tables.state.Draft;
 import io.waybill.tables.state.Grace;
+import io.waybill.tables.state.Profile;
 import io.waybill.tables.state.RowKind;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.ToLongFunction;
 import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.catalog.TableIdentifier;
@@ -116,14 +118,23 @@ public final class Protection {
     }
 
     private void requireAtLeast(Protection before, Caller caller, TableIdentifier name) {
+        // In any table, since the profile weakens every other writer's isolation and hides history from them.
+        if (!Objects.equals(own.get(Profile.PROPERTY), before.own.get(Profile.PROPERTY))
+                && Profile.isStreaming(get(Profile.PROPERTY)) != Profile.isStreaming(before.get(Profile.PROPERTY))) {
+            throw needsAdmin(caller, name, "set or end its profile (%s)".formatted(Profile.PROPERTY));
+        }
         for (Safeguard safeguard : before.isGuarded() ? SAFEGUARDS : List.<Safeguard>of()) {
             if (safeguard.strength.applyAsLong(this) < safeguard.strength.applyAsLong(before)) {
-                throw new Refusal(
-                        Problem.FORBIDDEN,
-                        "Principal '%s' needs the grant 'admin' on %s, since the change would %s"
-                                .formatted(caller.principal().name(), name, safeguard.loosening));
+                throw needsAdmin(caller, name, safeguard.loosening);
             }
         }
+    }
+
+    private static Refusal needsAdmin(Caller caller, TableIdentifier name, String change) {
+        return new Refusal(
+                Problem.FORBIDDEN,
+                "Principal '%s' needs the grant 'admin' on %s, since the change would %s"
+                        .formatted(caller.principal().name(), name, change));
     }
 
     private boolean isGuarded() {

@@ -1,44 +1,90 @@
 package io.waybill.catalog.tables;
 
+import static java.util.Objects.requireNonNull;
+import static org.apache.iceberg.TableProperties.MAX_SNAPSHOT_AGE_MS;
+
+import io.waybill.catalog.Drills;
 import io.waybill.catalog.names.Copies;
 import io.waybill.catalog.names.Inherited;
 import io.waybill.catalog.names.Managed;
+import io.waybill.catalog.names.Setting;
 import io.waybill.ledger.FormatLevel;
 import io.waybill.ledger.Ledger;
+import io.waybill.tables.cleanup.Retention;
 import io.waybill.tables.commit.compat.Sender;
 import io.waybill.tables.commit.rebase.RebaseConsent;
+import io.waybill.tables.state.Profile;
 import io.waybill.tables.state.ShownProperties;
 import io.waybill.tables.state.TableState;
 import io.waybill.tables.state.WriteModes;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.stream.Stream;
 
 /**
  * Decides which {@link ShownProperties} a table has now. Every reply that describes a table asks here, and its ETag or token
  * follows the answer. So a rule may go by inherited settings and by other tables, but must be cheap enough for a load.
  */
 final class Shown {
+    /** Clients read these from the table alone, and the other value of each is their default. */
+    private static final List<Passed> PASSED = Stream.concat(
+                    RebaseConsent.ISOLATION_LEVELS.stream().map(level -> new Passed(level, "snapshot")),
+                    Stream.of(new Passed(Profile.PROPERTY, Profile.STREAMING), new Passed(Profile.UPKEEP, "true")))
+            .toList();
+
     private final Ledger ledger;
     private final Copies copies;
     private final WriteModes writeModes = new WriteModes();
+
+    /** A setting that is shown while it is in force and not the table's own. */
+    private record Passed(String name, String value, ShownProperties shown) {
+        Passed(String name, String value) {
+            this(name, value, ShownProperties.NONE.with(name, value));
+        }
+    }
 
     Shown(Ledger ledger) {
         this.ledger = ledger;
         this.copies = new Copies(ledger);
     }
 
-    /** For every client. None knows which of a copy's files its original needs, or which files a drill's live cluster does. */
+    /** For every client. None knows which of a copy's files its original needs. */
     private ShownProperties toAll(TableState table, Inherited inherited, ShownProperties noGc) {
-        return isolation(inherited)
-                .and(writeModes.of(table))
-                .and(ledger.isDrill() || copies.sharesFilesWithOriginal(table) ? noGc : ShownProperties.NONE);
+        Map<String, String> own = table.definition().metadata().properties();
+        ShownProperties shown = ShownProperties.NONE;
+        for (Passed passed : PASSED) {
+            if (!own.containsKey(passed.name) && passed.value.equalsIgnoreCase(inherited.get(own, passed.name))) {
+                shown = shown.and(passed.shown);
+            }
+        }
+        return shown.and(writeModes.of(table, Profile.isStreaming(inherited.get(own, Profile.PROPERTY))))
+                .and(
+                        Drills.forbidDeletion(ledger, copies.sharesFilesWithOriginal(table))
+                                ? noGc
+                                : ShownProperties.NONE);
     }
 
-    /** Engines read the levels from the table alone. The other level is their default. */
-    private static ShownProperties isolation(Inherited inherited) {
-        ShownProperties levels = ShownProperties.NONE;
-        for (String level : RebaseConsent.ISOLATION_LEVELS) {
-            levels = "snapshot".equalsIgnoreCase(inherited.get(level)) ? levels.with(level, "snapshot") : levels;
+    /** Every setting in force, and what all clients are shown beside them. */
+    Collection<Setting> explain(TableState table, Inherited inherited) {
+        Map<String, String> own = table.definition().metadata().properties();
+        SortedMap<String, Setting> settings = inherited.explain(own, "table");
+        boolean isStreaming = Profile.isStreaming(inherited.get(own, Profile.PROPERTY));
+        ShownProperties shown = toAll(table, inherited, ShownProperties.NO_GC);
+        for (String name : shown.names()) {
+            boolean isImplied = isStreaming && WriteModes.MERGE_ON_READ.names().contains(name);
+            settings.putIfAbsent(
+                    name,
+                    new Setting(name, requireNonNull(shown.get(own, name)), isImplied ? Setting.PROFILE : "shown"));
         }
-        return levels;
+        Retention retention = new Managed(ledger.rows(), inherited).retention(table.definition());
+        if (retention != null) {
+            settings.putIfAbsent(
+                    MAX_SNAPSHOT_AGE_MS,
+                    new Setting(MAX_SNAPSHOT_AGE_MS, Long.toString(retention.maxAgeMillis()), "default"));
+        }
+        return settings.values();
     }
 
     /** For the endpoints that only Waybill's clients use. */

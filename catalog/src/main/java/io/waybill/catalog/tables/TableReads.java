@@ -11,6 +11,7 @@ import com.google.common.collect.Sets;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import io.waybill.catalog.Loads;
+import io.waybill.catalog.Drills;
 import io.waybill.catalog.Operation;
 import io.waybill.catalog.Reply;
 import io.waybill.catalog.Request;
@@ -146,8 +147,8 @@ public final class TableReads {
     public Reply configure(Reply created, Request request, Receipt receipt) {
         if (created.status() != 200
                 || request.flag(DEFINITION)
-                || !(ledger.isDrill()
-                        || Managed.in(request.namespace(), ledger.rows()).collects(receipt.tableId()))) {
+                || !Drills.forbidDeletion(
+                        ledger, Managed.in(request.namespace(), ledger.rows()).collects(receipt.tableId()))) {
             return created;
         }
         Segment rest = Segment.plain(MANAGED_FIELD + "}");
@@ -159,7 +160,7 @@ public final class TableReads {
     }
 
     private boolean forbidsDeletion(TableState table, Inherited inherited) {
-        return ledger.isDrill() || new Managed(ledger.rows(), inherited).collects(table.definition());
+        return Drills.forbidDeletion(ledger, new Managed(ledger.rows(), inherited).collects(table.definition()));
     }
 
     private static String configField(boolean managed) {
@@ -236,8 +237,19 @@ public final class TableReads {
                 request,
                 false,
                 table -> reply(
-                        sizesField(table) + Authorship.fields(ledger.rows(), table, count),
+                        sizesField(table)
+                                + settingsField(request, table)
+                                + Authorship.fields(ledger.rows(), table, count),
                         MetadataJson.newest(table, count, table.head().version())));
+    }
+
+    private String settingsField(Request request, TableState table) {
+        return request.flag("settings")
+                ? "\"settings\":"
+                        + JsonUtil.mapper()
+                                .valueToTree(shown.explain(table, Inherited.once(ledger.rows(), request.namespace())))
+                        + ","
+                : "";
     }
 
     /**

@@ -18,7 +18,7 @@ import org.apache.iceberg.catalog.SupportsNamespaces;
 /** What one catalog's tables inherit about how long their history and files are kept. No metadata file shows it. */
 final class InheritedRetention {
     private static final Pattern RETENTION =
-            Pattern.compile("gc\\.enabled|history\\.expire\\..*|waybill\\.(expire|managed)(\\..*)?");
+            Pattern.compile("gc\\.enabled|history\\.expire\\..*|waybill\\.(expire|managed|profile)(\\..*)?");
 
     private final SupportsNamespaces catalog;
     private final Supplier<Map<String, String>> ofCatalog;

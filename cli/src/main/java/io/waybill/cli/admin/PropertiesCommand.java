@@ -16,7 +16,9 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "properties", description = "Show or change the properties of the catalog, a namespace or a table.")
+@Command(
+        name = "properties",
+        description = "Change the properties of the catalog, a namespace or a table, and show those in force.")
 public final class PropertiesCommand implements Runnable {
     @Mixin
     private final Remote remote = new Remote();
@@ -38,11 +40,18 @@ public final class PropertiesCommand implements Runnable {
         if (namespace != null && table != null) {
             throw new Failure.Usage("Give --namespace or --table, or neither for the whole catalog.");
         }
-        JsonNode properties = table != null ? ofTable(remote.client(), table) : ofNamespace(remote.client());
+        JsonNode reply = table != null ? ofTable(remote.client(), table) : ofNamespace(remote.client());
+        remote.table(reply.has("settings") ? reply.get("settings") : withoutSources(reply), "name", "value", "source");
+    }
+
+    /** A node of 0.5.0 gives only the own properties. */
+    private static JsonNode withoutSources(JsonNode reply) {
         ArrayNode rows = Output.object().arrayNode();
-        properties.forEachEntry(
-                (name, value) -> rows.addObject().put("name", name).set("value", value));
-        remote.table(rows, "name", "value");
+        (reply.has("metadata") ? reply.get("metadata") : reply)
+                .path("properties")
+                .forEachEntry(
+                        (name, value) -> rows.addObject().put("name", name).set("value", value));
+        return rows;
     }
 
     private JsonNode ofNamespace(NodeClient client) {
@@ -50,7 +59,7 @@ public final class PropertiesCommand implements Runnable {
         if (changesAny()) {
             client.post(path + "/properties", Map.of("updates", updates, "removals", removals));
         }
-        return client.get(path).path("properties");
+        return client.get(path + "?settings=true");
     }
 
     /** By the two endpoints whose cost does not grow with the table's history. */
@@ -64,7 +73,7 @@ public final class PropertiesCommand implements Runnable {
                     "updates", tableUpdates());
             client.post("/v1/transactions/commit", Map.of("table-changes", List.of(change)));
         }
-        return client.get(path + "/changes?newest=1").at("/metadata/properties");
+        return client.get(path + "/changes?newest=1&settings=true");
     }
 
     /** As in Iceberg's engines, {@code format-version} asks for an upgrade and is not stored. */

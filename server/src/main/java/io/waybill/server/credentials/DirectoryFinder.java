@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Iterables;
+import io.waybill.catalog.Drills;
 import io.waybill.catalog.Principal;
 import io.waybill.catalog.names.Dropped;
 import io.waybill.catalog.names.FormerName;
@@ -146,7 +147,9 @@ final class DirectoryFinder {
         TableDirectories kept = staged == null ? null : TableDirectories.ofStaged(rows, name, staged, bounds);
         if (kept != null) {
             return new Found(
-                    null, new TableDirectories(kept.own(), kept.former(), kept.managed() || ledger.isDrill()), true);
+                    null,
+                    new TableDirectories(kept.own(), kept.former(), Drills.forbidDeletion(ledger, kept.managed())),
+                    true);
         }
         // A swap may have landed since the owner's reply.
         Long tableId =
@@ -159,8 +162,8 @@ final class DirectoryFinder {
         if (tableId == null || placement == null) {
             throw Names.noSuchTable(name);
         }
-        // The files that a drill knows are the live cluster's to delete.
-        boolean managed = ledger.isDrill() || Managed.in(name.namespace(), rows).collects(tableId);
+        boolean managed =
+                Drills.forbidDeletion(ledger, Managed.in(name.namespace(), rows).collects(tableId));
         String definition = TableReads.definitionOf(rows, tableId, requireNonNull(Head.read(rows, tableId)), managed);
         return byDefinition.get(
                 definition,

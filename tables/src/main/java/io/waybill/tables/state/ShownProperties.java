@@ -19,7 +19,9 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.util.JsonUtil;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +55,9 @@ public final class ShownProperties {
     private final ImmutableSortedMap<String, String> values;
     private final String tag;
 
+    /** By the other's tag. Every load joins a few sets, and all of those are constants. */
+    private final Map<String, ShownProperties> joined = new ConcurrentHashMap<>(2);
+
     private ShownProperties(Map<String, String> values) {
         this.values = ImmutableSortedMap.copyOf(values);
         this.tag = values.isEmpty()
@@ -70,9 +75,18 @@ public final class ShownProperties {
         if (isEmpty() || other.isEmpty()) {
             return isEmpty() ? other : this;
         }
-        Map<String, String> both = new TreeMap<>(other.values);
-        both.putAll(values);
-        return new ShownProperties(both);
+        ShownProperties known = joined.get(other.tag);
+        return known != null
+                ? known
+                : joined.computeIfAbsent(other.tag, _ -> {
+                    Map<String, String> both = new TreeMap<>(other.values);
+                    both.putAll(values);
+                    return new ShownProperties(both);
+                });
+    }
+
+    public Set<String> names() {
+        return values.keySet();
     }
 
     public boolean isEmpty() {

@@ -12,7 +12,7 @@ import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
 
 /**
- * Makes merge-on-read the default of a table that gets upserts. A copy-on-write statement would copy rows out of the reach
+ * Makes merge-on-read the default of a streaming table, and of one that gets upserts. A copy-on-write statement would copy rows out of the reach
  * of a sink's equality deletes, and so is {@linkplain io.waybill.tables.commit.validation.UnseenDeletes refused} there.
  * Identifier fields alone do not count. Spark's changelog pairs rows by them, and cannot read a snapshot with delete files.
  */
@@ -29,10 +29,11 @@ public final class WriteModes {
             CacheBuilder.newBuilder().weakKeys().build();
 
     /** Runs at every load, so it reads no row and parses nothing. */
-    public ShownProperties of(TableState table) {
+    public ShownProperties of(TableState table, boolean isStreaming) {
         TableMetadata metadata = table.definition().metadata();
         return metadata.formatVersion() >= 2
-                        && (metadata.propertyAsBoolean(TableProperties.UPSERT_ENABLED, false)
+                        && (isStreaming
+                                || metadata.propertyAsBoolean(TableProperties.UPSERT_ENABLED, false)
                                 || hasEqualityDeletes(table))
                 ? MERGE_ON_READ
                 : ShownProperties.NONE;

@@ -23,6 +23,7 @@ final class PropertyNames {
             "managed.beside-unreadable.enabled",
             "managed.grace-ms",
             "managed.orphan-age-ms",
+            "profile",
             "rebase.enabled",
             "rebase.no-merges",
             "rebase.no-overwrites",
@@ -30,7 +31,8 @@ final class PropertyNames {
             "remap.enabled",
             "repartition.enabled",
             "shared-location.enabled",
-            "unchecked-snapshots.enabled");
+            "unchecked-snapshots.enabled",
+            "upkeep");
 
     /** Each goes on with the name of a principal, or of a client setting. */
     private static final List<String> FAMILIES = named("rebase.no-merges.", "rebase.no-overwrites.", "unchecked.");

@@ -6,6 +6,7 @@ import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.commit.rebase.RebaseConsent;
+import io.waybill.tables.state.Profile;
 import io.waybill.tables.state.WindowRule;
 import java.lang.reflect.Field;
 import java.time.Duration;
@@ -107,6 +108,8 @@ public final class PropertyRules {
                 }
             }
         });
+        rules.put(Profile.PROPERTY, oneOf(Profile.STREAMING, Profile.NONE));
+        rules.put(Profile.UPKEEP, TRUE_OR_FALSE);
         rules.put("waybill.managed", TRUE_OR_FALSE);
         rules.put(
                 "waybill.managed.orphan-age-ms", wholeNumber(Duration.ofDays(1).toMillis(), Long.MAX_VALUE));

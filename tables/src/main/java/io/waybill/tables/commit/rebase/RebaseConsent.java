@@ -1,6 +1,7 @@
 package io.waybill.tables.commit.rebase;
 
 import io.waybill.tables.state.Definition;
+import io.waybill.tables.state.Profile;
 import io.waybill.tables.state.SnapshotInfo;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param header the writer's own word, if it gave one
  * @param principal the writer's name; empty on an open cluster
- * @param properties gives a table's own value of a property, or else the one that it inherits
+ * @param properties gives the value of a property that is in force for a table
  */
 public record RebaseConsent(
         @Nullable Boolean header, String principal, BiFunction<Definition, String, @Nullable String> properties) {
@@ -118,7 +119,7 @@ public record RebaseConsent(
                     .filter(remedy -> suffices.test(remedy::contains))
                     .map(remedy -> remedy.stream()
                             .filter(part -> !suffices.test(it -> it != part && remedy.contains(it)))
-                            .map(this::describe)
+                            .map(part -> describe(part, table))
                             .collect(Collectors.joining(" together with ")))
                     .toList();
             if (choices.isEmpty()) {
@@ -142,9 +143,14 @@ public record RebaseConsent(
         return switch (kind) {
             case BLIND_APPEND, STREAMED_UPSERT, COMPACTION -> Reach.ANYTHING;
             case COMPACTION_OF_DELETES -> Reach.APPENDS;
-            case INSERT_OR_MERGE -> waived.test(Waiver.NO_MERGES) ? Reach.ANYTHING : reachOf(WriteKind.OPAQUE, waived);
+            // If it is a MERGE, its retry is that of one which matched rows.
+            case INSERT_OR_MERGE ->
+                waived.test(Waiver.NO_MERGES) ? Reach.ANYTHING : reachOf(WriteKind.ROW_LEVEL, waived);
+            // The levels bind only the engines that read them.
             case UNPROVEN_APPEND ->
-                reachOf(waived.test(Waiver.NO_OVERWRITES) ? WriteKind.INSERT_OR_MERGE : WriteKind.OPAQUE, waived);
+                waived.test(Waiver.NO_OVERWRITES) && waived.test(Waiver.NO_MERGES)
+                        ? Reach.ANYTHING
+                        : reachOf(WriteKind.OPAQUE, waived);
             case ROW_LEVEL ->
                 waived.test(Waiver.SNAPSHOT_ISOLATION) ? Reach.APPENDS : reachOf(WriteKind.OPAQUE, waived);
             case OPAQUE -> waived.test(Waiver.OVER_APPENDS) ? Reach.BLIND_APPENDS : Reach.NOTHING;
@@ -172,18 +178,26 @@ public record RebaseConsent(
                 || Boolean.parseBoolean(own != null ? own : properties.apply(table, property));
     }
 
+    /** A level that is set wins over the profile. */
+    private boolean profileWouldHelp(Definition table) {
+        return ISOLATION_LEVELS.stream()
+                .map(level -> properties.apply(table, level))
+                .allMatch(level -> level == null || level.equalsIgnoreCase("snapshot"));
+    }
+
     private String describe(String property, String statements) {
         return principal.isEmpty()
                 ? "%s=true (if nobody runs %s here)".formatted(property, statements)
                 : "%s.%s=true (if that principal never runs %s here)".formatted(property, principal, statements);
     }
 
-    private String describe(Waiver waiver) {
+    private String describe(Waiver waiver, Definition table) {
         return switch (waiver) {
             case NO_MERGES -> describe(NO_MERGES, "a MERGE or an upsert");
             case NO_OVERWRITES -> describe(NO_OVERWRITES, "an overwrite through a library");
             case SNAPSHOT_ISOLATION ->
-                String.join("=snapshot, ", ISOLATION_LEVELS) + "=snapshot (if two MERGEs may insert one key)";
+                (profileWouldHelp(table) ? Profile.PROPERTY + "=" + Profile.STREAMING + ", or just " : "")
+                        + String.join("=snapshot, ", ISOLATION_LEVELS) + "=snapshot (if two MERGEs may insert one key)";
             case OVER_APPENDS -> OVER_APPENDS + "=true (if it need not see rows that are appended while it runs)";
         };
     }

@@ -69,6 +69,7 @@ public enum WriteKind {
         }
         boolean isBlind = SinkCheckpoints.areIn(summary)
                 || summary.containsKey("spark.sql.streaming.epochId")
+                || (isSparks(summary) && summary.containsKey("spark.insert.num-inserted-rows"))
                 || (isTrinos(summary) && withStatistics);
         if (isBlind) {
             return BLIND_APPEND;
