@@ -40,6 +40,11 @@ final class History {
         return ancestorId == null || ancestry(head).anyMatch(node -> node.snapshotId == ancestorId);
     }
 
+    /** Whether a branch's history begins with this snapshot. */
+    boolean beginsWith(Snapshot head, long snapshotId) {
+        return ancestry(head).anyMatch(node -> node.snapshotId == snapshotId && node.parent == null);
+    }
+
     boolean has(Snapshot head, Run.Step step) {
         return ancestry(head).anyMatch(node -> step.equals(node.plan.step));
     }

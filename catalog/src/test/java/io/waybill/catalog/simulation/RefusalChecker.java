@@ -128,22 +128,21 @@ record RefusalChecker(World world, Truth truth) {
     }
 
     /**
-     * Whether a plain rerun's branch descends from a replace that came after all of the run's landings, and a later run
-     * landed with that replace or after it. A rollback is no such reason.
+     * Whether a plain rerun's branch began after all of the run's landings, by a replace or by its first commit, and a
+     * later run landed with that commit or after it. A rollback is no such reason.
      */
     private boolean isReplaced(Attempt attempt) {
         Attempt.Landing last = attempt.goal.landings.getLast();
         Intent.Write write = attempt.writes().getFirst();
         return world.attempts.stream()
                 .filter(other -> other.landing != null && other.landing.index() > last.index())
-                .filter(other -> other.writes().stream().anyMatch(it -> it.plan().restarts && it.plan().start == null))
                 .map(other -> other.landing)
                 .filter(replace ->
                         laterRuns(attempt.goal.run, last.version().id()).anyMatch(it -> it.index() >= replace.index()))
                 .flatMap(replace -> replace.snapshotIds().stream())
                 .anyMatch(id -> truth.since(attempt.madeAt).stream()
                         .map(state -> state.tables().get(write.base().name()).head(write.plan().branch))
-                        .anyMatch(head -> world.history.descends(head, id)));
+                        .anyMatch(head -> world.history.beginsWith(head, id)));
     }
 
     /** Where higher numbers of the same writer or query have landed in a table. */
