@@ -669,6 +669,12 @@ components:
         principal: { type: string, description: "In a key's lookup: whose key it is, if not the caller's." }
         decided-at-ms: { type: integer, format: int64, description: In a key's lookup. }
         table-uuid: { type: string, description: "In a key's lookup: the first table that the commit changed, until it is erased." }
+        table:
+          type: object
+          description: "In the lookup of a refused key: the first table that the request named, unless its name is hundreds of characters long."
+          properties:
+            namespace: { type: array, items: { type: string } }
+            name: { type: string }
         operation: { type: string, description: "In a key's lookup: that of the commit's snapshot, until it expires." }
         intent: { type: string, description: "In a key's lookup: the commit's `Waybill-Intent`, unless it was a repeat of a run that stated no steps." }
         versions:

@@ -19,3 +19,16 @@
 | --- | --- |
 | The oldest snapshot, without its parent | A MERGE that read an empty table, or a rewrite without a starting snapshot, passes over expired rivals |
 | A made-up one, whose manifests fail every other validation | Streams from the beginning, expiries and orphan-file clean-ups read it too |
+
+## Why a stock sink holds expiry
+
+Iceberg 1.12's source leaves no third way. `validationHistory` walks from the head until it meets a parent that the metadata lacks, and passes only if the last snapshot that it saw has no parent.
+So the sink's commit passes exactly if main's shown history is whole, or the catalog shows a false parent. These were weighed too, by reading:
+
+| Option | Why not |
+| --- | --- |
+| Keep the snapshots, and delete only the data files that no retained one needs | The metadata still grows until it gets 413, which is the harm of the wait. Every checkpoint still reads the list of every earlier upsert. Time travel would name lost files |
+| Commit a real snapshot without a parent that keeps all manifests | A restored sink finds its last checkpoint by walking parents, and streams read by them. Both would lose their place |
+| Keep the first snapshot, and show it as the parent of the oldest retained one | A false ancestry again: a stream from the beginning would skip the gap without an error |
+
+So the wait stays. It ends with Waybill's client or with an Iceberg after 1.12, and `waybill.expire.enabled=true`.

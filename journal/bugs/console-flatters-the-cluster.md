@@ -27,5 +27,6 @@ so its 10 s of waiting for marks all went to the log's stage.
 
 - **Tests:** `LatenciesTest`, `HotTablesTest`, and cases in `ConsoleTest`, `ConsoleRedrawTest` and `ConsoleExplainsTest`.
 - **Cost,** not measured: a transaction's body is skimmed once more. A plain append gains nothing. A node keeps 60 histograms.
-- **Left:** a refused key's page names no table. The record has no field for one, and a node of 0.5.0 would read an added one as a receipt.
-  A writer that starves in transactions of several tables shows by its conflicts, and not as starving.
+- **A refused key's page named no table.** A node of 0.5.0 would read an added field as a receipt, so from format 4 on a refusal's record is of a new kind, which begins with the name (`RefusedKeysTest`).
+  It is the name as sent and not the table's id: many refusals are for tables that do not exist, and a name tells its sender nothing new. A commit's record is as small as before.
+- **Left:** a writer that starves in transactions of several tables shows by its conflicts, and not as starving.

@@ -300,6 +300,7 @@ public final class Catalog {
                 request.caller(),
                 fingerprint,
                 snapshotMillis,
+                () -> Subject.of(request, body.json()),
                 ticket -> {
                     if (Drills.bar(request.operation(), ledger)) {
                         throw Drills.refusal();

@@ -61,6 +61,11 @@ public enum FormatLevel {
         return isAtLeast(V4);
     }
 
+    /** A node of 0.5.0 could not replay a refusal whose record names its table. */
+    public boolean refusalsNameTables() {
+        return isAtLeast(V4);
+    }
+
     public boolean isAtLeast(FormatLevel other) {
         return compareTo(other) >= 0;
     }

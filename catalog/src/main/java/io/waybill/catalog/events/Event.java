@@ -72,13 +72,13 @@ public record Event(
             return new Name(List.of(table.namespace().levels()), table.name());
         }
 
-        private void write(Packer out) {
+        public void write(Packer out) {
             out.number(namespace.size());
             namespace.forEach(out::text);
             out.text(name);
         }
 
-        private static Name read(Unpacker in) {
+        public static Name read(Unpacker in) {
             String[] levels = new String[in.count()];
             Arrays.setAll(levels, _ -> in.text());
             return new Name(List.of(levels), in.text());

@@ -8,9 +8,11 @@ import com.google.common.hash.Hashing;
 import io.waybill.catalog.Caller;
 import io.waybill.catalog.Principal;
 import io.waybill.catalog.Waits;
+import io.waybill.catalog.events.Event.Name;
 import io.waybill.ledger.Command;
 import io.waybill.ledger.Condition;
 import io.waybill.ledger.Derivation;
+import io.waybill.ledger.FormatLevel;
 import io.waybill.ledger.KeyRecord;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.UnavailableException;
@@ -37,6 +39,7 @@ import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.apache.iceberg.util.JsonUtil;
 import org.jspecify.annotations.Nullable;
 
@@ -85,6 +88,7 @@ public final class Decider {
      * Decides a request, or returns how it was decided.
      *
      * @param snapshotMillis the time in the snapshot that it adds, from which a key is derived if it has none
+     * @param subject the table that a refusal's record is to name
      * @param work proposes the request under the ticket; a refusal that it throws must not depend on any row
      * @param refuse records such a refusal, or one for the key, unless it finds a safer one
      */
@@ -92,6 +96,7 @@ public final class Decider {
             Caller caller,
             Fingerprint fingerprint,
             @Nullable Long snapshotMillis,
+            Supplier<@Nullable Name> subject,
             Function<Ticket, Decision> work,
             BiFunction<Ticket, Refusal, Decision> refuse) {
         Refusal unfit = unfitToRecord(caller.key());
@@ -103,6 +108,7 @@ public final class Decider {
                     caller.withKey(standIn),
                     fingerprint,
                     null,
+                    subject,
                     _ -> {
                         throw unfit;
                     },
@@ -118,7 +124,8 @@ public final class Decider {
                 basis,
                 caller.principal().name(),
                 null,
-                isSpare);
+                isSpare,
+                () -> FormatLevel.inForce(ledger.rows()).refusalsNameTables() ? subject.get() : null);
         CompletableFuture<Void> mine = new CompletableFuture<>();
         if (running.putIfAbsent(ticket.key(), mine) != null) {
             awaitTwins(ticket.key(), mine);
@@ -244,6 +251,10 @@ public final class Decider {
             if (snapshot != null && snapshot.summary().containsKey(SnapshotInfo.OPERATION)) {
                 json.put("operation", snapshot.summary().get(SnapshotInfo.OPERATION));
             }
+        }
+        if (outcome instanceof Outcome.Refused refused && refused.table() != null) {
+            refused.table().namespace().forEach(json.putObject("table").putArray("namespace")::add);
+            json.withObjectProperty("table").put("name", refused.table().name());
         }
         return json;
     }

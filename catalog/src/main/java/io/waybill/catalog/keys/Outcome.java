@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.waybill.catalog.events.Event.Name;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Unpacker;
 import io.waybill.protocol.Problem;
@@ -28,11 +29,22 @@ public sealed interface Outcome {
     /** Something else succeeded, with this JSON reply, or with none if it is empty. */
     record Done(byte[] reply) implements Outcome {}
 
-    /** @param original the commit that the request collided with, if there is one */
+    /**
+     * @param original the commit that the request collided with, if there is one
+     * @param table the first that the request named, if its record has that
+     */
     record Refused(
-            Problem problem, String message, @Nullable Receipt original) implements Outcome {
+            Problem problem, String message, @Nullable Receipt original, @Nullable Name table) implements Outcome {
         /** Release 0.5.0 and earlier ones stored "cannot tell" as an expired key whose message begins like this. */
         private static final String CANNOT_TELL = "Cannot tell: ";
+
+        public Refused(Problem problem, String message, @Nullable Receipt original) {
+            this(problem, message, original, null);
+        }
+
+        Refused about(@Nullable Name named) {
+            return new Refused(problem, message, original, named);
+        }
 
         private static Refused read(Unpacker in) {
             Problem problem = Problem.values()[in.tag()];
@@ -43,6 +55,10 @@ public sealed interface Outcome {
         }
 
         private void write(Packer out) {
+            out.tag(table == null ? 'R' : 'N');
+            if (table != null) {
+                table.write(out);
+            }
             out.tag(problem.ordinal()).text(message);
             if (original != null) {
                 original.write(out);
@@ -68,12 +84,16 @@ public sealed interface Outcome {
             case 'C' -> new Committed(Receipt.read(in), in.hasMore() ? in.text() : null);
             case 'D' -> new Done(in.rest());
             case 'R' -> Refused.read(in);
+            case 'N' -> {
+                Name table = Name.read(in);
+                yield Refused.read(in).about(table);
+            }
             default -> throw new IllegalStateException("A key record has a format that this release does not know");
         };
     }
 
     static boolean isRefusal(byte[] packed) {
-        return packed[0] == 'R';
+        return packed[0] == 'R' || packed[0] == 'N';
     }
 
     default byte[] pack() {
@@ -86,7 +106,7 @@ public sealed interface Outcome {
                 }
             }
             case Done done -> out.tag('D').raw(done.reply);
-            case Refused refused -> refused.write(out.tag('R'));
+            case Refused refused -> refused.write(out);
         }
         return out.pack();
     }

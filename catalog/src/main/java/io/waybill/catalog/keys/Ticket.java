@@ -1,5 +1,6 @@
 package io.waybill.catalog.keys;
 
+import io.waybill.catalog.events.Event.Name;
 import io.waybill.ledger.Command;
 import io.waybill.ledger.Condition;
 import io.waybill.ledger.KeyRecord;
@@ -10,6 +11,7 @@ import io.waybill.protocol.Problem;
 import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param principal whom its events name
  * @param intent its sender's words for it, by which the key's other holders tell a rebuild from another change
  * @param isSpare whether the key is this sending's alone, so that nothing ties it to the request's other sendings
+ * @param subject the table that the record of its refusal names
  */
 public record Ticket(
         UUID key,
@@ -29,11 +32,12 @@ public record Ticket(
         List<? extends Condition> basis,
         String principal,
         @Nullable String intent,
-        boolean isSpare) {
+        boolean isSpare,
+        Supplier<@Nullable Name> subject) {
     private static final int MAX_INTENT_LENGTH = 512;
 
     public Ticket(UUID key, long fingerprint, List<Condition.StartsWith> basis) {
-        this(key, fingerprint, basis, "", null, false);
+        this(key, fingerprint, basis, "", null, false, () -> null);
     }
 
     public Ticket(UUID key, long fingerprint) {
@@ -44,7 +48,7 @@ public record Ticket(
     public Ticket withIntent(@Nullable String sent) {
         return sent == null || sent.length() > MAX_INTENT_LENGTH
                 ? this
-                : new Ticket(key, fingerprint, basis, principal, sent, isSpare);
+                : new Ticket(key, fingerprint, basis, principal, sent, isSpare, subject);
     }
 
     /** Starts one try at the request, which applies only while it is still allowed. */
@@ -65,7 +69,8 @@ public record Ticket(
     }
 
     public Command.Claim claim(Outcome outcome) {
-        return new Command.Claim(key, fingerprint, outcome.pack());
+        Outcome recorded = outcome instanceof Outcome.Refused refused ? refused.about(subject.get()) : outcome;
+        return new Command.Claim(key, fingerprint, recorded.pack());
     }
 
     /** What the log's verdict means for the request, or null if it has to be tried again. */

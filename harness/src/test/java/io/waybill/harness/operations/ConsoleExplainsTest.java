@@ -197,6 +197,16 @@ class ConsoleExplainsTest {
     }
 
     @Test
+    void aRefusedKeyLinksItsTable() throws Exception {
+        String uuid = create("orders").uuid().toString();
+        String key = newKey();
+        assertThat(post("/v1/namespaces/depot/tables/orders/append", key, "[]")).isEqualTo(400);
+
+        browser.submit("key", key).awaitText("refused", "depot.orders");
+        browser.follow("depot.orders").awaitText(uuid);
+    }
+
+    @Test
     void aSearchFindsATableBeyondTheFirstPageWithItsCountOfFiles() {
         for (int i = 0; i < 100; i++) {
             create("bay" + i);

@@ -17,7 +17,7 @@ export async function key(route, gaps) {
     ["Principal", record.principal],
     ["Outcome", [pill(record.outcome, tone), meaning]],
     ["Decided", decided && time(decided)],
-    ["Tables", record["table-uuid"] ? await tablesOf(record, gaps) : decided && "The key's record names none."],
+    ["Tables", record["table-uuid"] ? await tablesOf(record, gaps) : record.table ? tableLink(record.table) : decided && "The key's record names none."],
     ["Snapshot", record["snapshot-id"] && code(record["snapshot-id"])],
     ["Sequence number", record["sequence-number"]],
     ["HTTP status", record.status],

@@ -84,6 +84,7 @@ class OpenAccessTest {
                             request.caller(),
                             Fingerprint.of(request, null),
                             null,
+                            () -> null,
                             ticket -> decider.transact(ticket, _ -> Outcome.done()),
                             (_, refusal) -> fail(refusal))
                     .replayed());
@@ -148,6 +149,7 @@ class OpenAccessTest {
                     request.caller(),
                     Fingerprint.of(request, null),
                     null,
+                    () -> null,
                     ticket -> {
                         meanwhile.run();
                         return decider.transact(ticket, _ -> Outcome.done());
