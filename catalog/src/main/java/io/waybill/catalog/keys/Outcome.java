@@ -34,7 +34,10 @@ public sealed interface Outcome {
      * @param table the first that the request named, if its record has that
      */
     record Refused(
-            Problem problem, String message, @Nullable Receipt original, @Nullable Name table) implements Outcome {
+            Problem problem,
+            String message,
+            @Nullable Receipt original,
+            @Nullable Name table) implements Outcome {
         /** Release 0.5.0 and earlier ones stored "cannot tell" as an expired key whose message begins like this. */
         private static final String CANNOT_TELL = "Cannot tell: ";
 
