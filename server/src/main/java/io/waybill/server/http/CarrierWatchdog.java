@@ -53,7 +53,7 @@ public final class CarrierWatchdog implements AutoCloseable {
         this.maxCarriers = maxCarriers;
         this.ticksToGiveUp = ticksToGiveUp;
         // Loads what a tick needs, while no class loader's lock can be in the way.
-        probeFromANewThread();
+        wakeScheduler();
         probe();
         SCHEDULER.setParallelism(SCHEDULER.getParallelism());
         var _ = ticker.scheduleWithFixedDelay(this::tick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
@@ -73,11 +73,10 @@ public final class CarrierWatchdog implements AutoCloseable {
             int carriers = SCHEDULER.getParallelism();
             if (carriers < maxCarriers) {
                 SCHEDULER.setParallelism(Math.min(2 * carriers, maxCarriers));
-                wakeScheduler();
             } else if (++helplessTicks == ticksToGiveUp) {
                 whenStuck.accept("No thread of a request has started for a long time, with " + carriers + " carriers");
             }
-            probeFromANewThread();
+            wakeScheduler();
             ticksUntilShrink = TICKS_TO_SHRINK;
         } else if (ticksUntilShrink > 0 && --ticksUntilShrink == 0) {
             SCHEDULER.setParallelism(Threads.USUAL_CARRIERS);
@@ -89,23 +88,20 @@ public final class CarrierWatchdog implements AutoCloseable {
     }
 
     /**
-     * The scheduler starts carriers only when a task finds its queue empty or full, and after the first probe ours is not
-     * empty. So this fills it. journal/class-loading-deadlock.md has the evidence.
+     * The scheduler starts a carrier only when a task finds its submitter's queue empty or full. So a new thread, which gets an
+     * empty queue if there is one, submits until something starts. journal/class-loading-deadlock.md has the evidence.
      */
-    private void wakeScheduler() {
-        int mounted = SCHEDULER.getMountedVirtualThreadCount();
-        for (int probes = 0;
-                probes < MAX_PROBES
-                        && Threads.started() == started
-                        && SCHEDULER.getMountedVirtualThreadCount() == mounted;
-                probes++) {
-            probe();
-        }
-    }
-
-    /** Our queue grows each time that it is filled, and soon takes too many probes. Another thread's is likely to be empty. */
-    private static void probeFromANewThread() {
-        Thread.ofPlatform().daemon().start(CarrierWatchdog::probe);
+    private static void wakeScheduler() {
+        Thread.ofPlatform().daemon().start(() -> {
+            long started = Threads.started();
+            int mounted = SCHEDULER.getMountedVirtualThreadCount();
+            int probesLeft = mounted < SCHEDULER.getParallelism() ? MAX_PROBES : 0;
+            while (probesLeft-- > 0
+                    && Threads.started() == started
+                    && SCHEDULER.getMountedVirtualThreadCount() == mounted) {
+                probe();
+            }
+        });
     }
 
     private static void probe() {
