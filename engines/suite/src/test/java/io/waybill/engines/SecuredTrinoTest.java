@@ -2,10 +2,12 @@ package io.waybill.engines;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.waybill.cli.LocalCluster;
 import io.waybill.cli.NodeClient;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -18,12 +20,8 @@ class SecuredTrinoTest {
 
     @Test
     void createsTablesAndViewsAndAFailedQueryLeavesNone() throws IOException {
-        try (LocalCluster cluster = LocalCluster.in(Checkout.workDirectory("cluster"))
-                        .jvmOptions("-Xmx1g")
-                        .config("auth.admin-secret", SECRET)
-                        .config("auth.share-client-secrets", "true")
-                        .start();
-                Engine trino = trinoFor(cluster)) {
+        try (LocalCluster cluster = securedCluster();
+                Engine trino = trinoFor(cluster, "NONE")) {
             for (String namespace : List.of("plain", "placed")) {
                 createsAtomically(trino, "waybill." + namespace + ".cargo");
                 replaces(trino, "waybill." + namespace + ".cargo");
@@ -31,6 +29,30 @@ class SecuredTrinoTest {
             assertThat(trino.value("SELECT \"$path\" FROM waybill.placed.cargo"))
                     .startsWith(cluster.warehouse() + "/chosen/cargo-");
         }
+    }
+
+    @Test
+    void theAuditLogNamesTheUserOfAQuery() throws IOException {
+        try (LocalCluster cluster = securedCluster();
+                Engine trino = trinoFor(cluster, "USER")) {
+            createsAtomically(trino, "waybill.plain.cargo");
+
+            // The shell's session belongs to "user".
+            for (String file : List.of("reads-0.jsonl", "audit-0.jsonl")) {
+                await().untilAsserted(() -> assertThat(
+                                Files.readAllLines(cluster.dir().resolve("n1/audit/" + file)))
+                        .anyMatch(line ->
+                                line.contains("\"principal\":\"trino\",\"user\":\"user\"") && line.contains("cargo")));
+            }
+        }
+    }
+
+    private static LocalCluster securedCluster() throws IOException {
+        return LocalCluster.in(Checkout.workDirectory("cluster"))
+                .jvmOptions("-Xmx1g")
+                .config("auth.admin-secret", SECRET)
+                .config("auth.share-client-secrets", "true")
+                .start();
     }
 
     private static void createsAtomically(Engine trino, String table) {
@@ -53,7 +75,7 @@ class SecuredTrinoTest {
         assertThat(trino.value("SELECT y FROM " + table + "_view")).isEqualTo("7");
     }
 
-    private static Engine trinoFor(LocalCluster cluster) throws IOException {
+    private static Engine trinoFor(LocalCluster cluster, String session) throws IOException {
         NodeClient anonymous = new NodeClient(cluster.uris(), Duration.ofMinutes(1));
         NodeClient admin = anonymous.withToken(anonymous.logIn("admin:" + SECRET));
         String credential = admin.post("/v1/admin/principals", Map.of("name", "trino"))
@@ -73,6 +95,8 @@ class SecuredTrinoTest {
                 Map.of(
                         "iceberg.rest-catalog.security",
                         "OAUTH2",
+                        "iceberg.rest-catalog.session",
+                        session,
                         "iceberg.rest-catalog.oauth2.credential",
                         credential,
                         "iceberg.rest-catalog.oauth2.server-uri",

@@ -9,6 +9,7 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.PlainJWT;
 import io.waybill.catalog.Lake;
 import io.waybill.client.WaybillCatalog;
@@ -609,6 +610,42 @@ class SecurityTest {
                 .content()
                 .contains(Long.toString(table.currentSnapshot().snapshotId()))
                 .doesNotContain(credential.substring(team.length() + 1), token);
+    }
+
+    @Test
+    void theAuditLogSaysWhoReadATableAndForWhom() {
+        String exchange = "grant_type=urn:ietf:params:oauth:grant-type:token-exchange&subject_token=";
+        String claim = new PlainJWT(new JWTClaimsSet.Builder().subject("admin").build()).serialize();
+        assertThat(cluster.anonymous(0)
+                        .post("/v1/oauth/tokens", exchange + claim)
+                        .status())
+                .isEqualTo(401);
+        String forUser = cluster.anonymous(0)
+                .post("/v1/oauth/tokens", exchange + claim + "&actor_token=" + token)
+                .json()
+                .get("access_token")
+                .asText();
+        String renewed = cluster.anonymous(0)
+                .post("/v1/oauth/tokens", exchange + forUser)
+                .json()
+                .get("access_token")
+                .asText();
+
+        assertThat(cluster.withToken(token, 1).get(path + "?end-user=forged").status())
+                .isEqualTo(200);
+        assertThat(load(renewed)).isEqualTo(200);
+        assertThat(cluster.withToken(renewed, 1)
+                        .get("/v1/namespaces/private/tables/t")
+                        .status())
+                .isEqualTo(403);
+
+        await().untilAsserted(() -> assertThat(Files.readAllLines(cluster.dir.resolve("n2/audit/reads-0.jsonl")))
+                .map(line -> JsonUtil.mapper().readTree(line))
+                .filteredOn(line -> line.get("principal").asText().equals(team))
+                .map(line -> line.path("user").asText("nobody") + " " + line.get("on"))
+                .containsExactly(
+                        "nobody [{\"namespace\":[\"" + team + "\"],\"table\":\"t\"}]",
+                        "admin [{\"namespace\":[\"" + team + "\"],\"table\":\"t\"}]"));
     }
 
     @Test

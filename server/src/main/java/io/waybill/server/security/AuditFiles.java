@@ -4,12 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.waybill.server.http.Threads;
-import java.io.BufferedOutputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
@@ -17,6 +18,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayDeque;
@@ -24,9 +26,11 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -40,6 +44,11 @@ final class AuditFiles implements AutoCloseable {
     private static final int FILES = 10;
     private static final int MAX_WAIT_SECONDS = 5;
     private static final long MAX_WAITING_BYTES = 8 << 20;
+
+    /** A sync costs far more than a line, so while several callers wait for each, they are this far apart. */
+    private static final long SYNC_PAUSE_NANOS = MILLISECONDS.toNanos(5);
+
+    private static final long LAZY_MILLIS = 100;
     private static final Set<PosixFilePermission> PRIVATE = PosixFilePermissions.fromString("rw-------");
 
     private final Path directory;
@@ -49,9 +58,17 @@ final class AuditFiles implements AutoCloseable {
     private final Queue<byte[]> waiting = new ConcurrentLinkedQueue<>();
     private final AtomicLong waitingBytes = new AtomicLong();
     private final AtomicReference<@Nullable CompletableFuture<Void>> nextFlush = new AtomicReference<>();
+    private final AtomicInteger callers = new AtomicInteger();
+    private final AtomicBoolean isLazyFlushPlanned = new AtomicBoolean();
+    private final AtomicLong dropped = new AtomicLong();
     private final AtomicLong failures = new AtomicLong();
-    private final ExecutorService writer = Executors.newSingleThreadExecutor(
+    private final ScheduledExecutorService writer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().name("audit").factory());
+    private volatile long nextSyncNanos = System.nanoTime();
+    private @Nullable Newest newest;
+
+    /** The open file, as this node left it. */
+    private record Newest(FileChannel channel, Object fileKey, long size) {}
 
     AuditFiles(Path directory, String name, long maxBytes) {
         this.name = name;
@@ -93,10 +110,34 @@ final class AuditFiles implements AutoCloseable {
         return fits;
     }
 
+    /**
+     * For a line that nobody waits for. It goes with the next that somebody does, or else within a tenth of a second.
+     *
+     * @return false if it was dropped, since the disk has fallen behind
+     */
+    boolean offerLazily(byte[] line) {
+        if (waitingBytes.get() > MAX_WAITING_BYTES) {
+            dropped.incrementAndGet();
+            return false;
+        }
+        waiting.add(line);
+        waitingBytes.addAndGet(line.length);
+        if (!isLazyFlushPlanned.get() && !isLazyFlushPlanned.getAndSet(true)) {
+            plan(MILLISECONDS.toNanos(LAZY_MILLIS), () -> {
+                isLazyFlushPlanned.set(false);
+                if (nextFlush.get() == null) {
+                    flush();
+                }
+            });
+        }
+        return true;
+    }
+
     @Override
     public void close() {
         writer.close();
         flush();
+        release();
     }
 
     /** Oldest first. */
@@ -113,6 +154,7 @@ final class AuditFiles implements AutoCloseable {
     }
 
     synchronized void erase() {
+        release();
         for (int age = FILES - 1; age >= 0; age--) {
             try {
                 Files.deleteIfExists(file(age));
@@ -124,22 +166,27 @@ final class AuditFiles implements AutoCloseable {
 
     /** All who ask before the flush begins share it. */
     private CompletableFuture<Void> flushSoon() {
+        callers.incrementAndGet();
         CompletableFuture<Void> flushed = new CompletableFuture<>();
         CompletableFuture<Void> planned = nextFlush.compareAndExchange(null, flushed);
         if (planned != null) {
             return planned;
         }
-        Runnable job = () -> {
+        plan(nextSyncNanos - System.nanoTime(), () -> {
+            nextSyncNanos = System.nanoTime() + (callers.getAndSet(0) > 1 ? SYNC_PAUSE_NANOS : 0);
             nextFlush.set(null);
             flush();
             flushed.completeAsync(() -> null, Threads.VIRTUAL);
-        };
+        });
+        return flushed.completeOnTimeout(null, MAX_WAIT_SECONDS, SECONDS);
+    }
+
+    private void plan(long delayNanos, Runnable job) {
         try {
-            writer.execute(job);
+            var _ = writer.schedule(job, delayNanos, NANOSECONDS);
         } catch (RejectedExecutionException _) {
             job.run();
         }
-        return flushed.completeOnTimeout(null, MAX_WAIT_SECONDS, SECONDS);
     }
 
     /** Writes the lines that wait. */
@@ -155,10 +202,14 @@ final class AuditFiles implements AutoCloseable {
                 fillNewest(lines);
             }
         } catch (IOException e) {
+            release();
             failures.incrementAndGet();
             LOG.error("The audit log in {} lost up to {} lines: {}", directory, count, e.toString());
         } finally {
             waitingBytes.addAndGet(-bytes);
+        }
+        if (dropped.get() > 0) {
+            LOG.error("The disk fell behind, and {} lacks {} lines", file(0), dropped.getAndSet(0));
         }
     }
 
@@ -168,22 +219,17 @@ final class AuditFiles implements AutoCloseable {
     }
 
     private void fillNewest(Queue<byte[]> lines) throws IOException {
-        long size;
-        try (FileChannel file = open()) {
-            OutputStream out = new BufferedOutputStream(Channels.newOutputStream(file), 1 << 16);
-            if (endsInATornLine()) {
-                out.write('\n');
-            }
-            for (size = Files.size(file(0)); size < bytesPerFile && !lines.isEmpty(); ) {
-                byte[] line = lines.remove();
-                out.write(line);
-                out.write('\n');
-                size += line.length + 1;
-            }
-            out.flush();
-            file.force(false);
+        Newest file = current();
+        ByteArrayOutputStream out = new ByteArrayOutputStream();
+        while (file.size + out.size() < bytesPerFile && !lines.isEmpty()) {
+            out.writeBytes(lines.remove());
+            out.write('\n');
         }
-        if (size >= bytesPerFile) {
+        write(file.channel, out.toByteArray());
+        file.channel.force(false);
+        newest = new Newest(file.channel, file.fileKey, file.size + out.size());
+        if (newest.size >= bytesPerFile) {
+            release();
             for (int age = FILES - 1; age > 0; age--) {
                 if (Files.exists(file(age - 1))) {
                     Files.move(file(age - 1), file(age), REPLACE_EXISTING);
@@ -191,6 +237,48 @@ final class AuditFiles implements AutoCloseable {
             }
             open().close();
             minorBytes.set(0);
+        }
+    }
+
+    /** The file stays open, unless an operator has moved, deleted or cut it. */
+    private Newest current() throws IOException {
+        try {
+            BasicFileAttributes now = Files.readAttributes(file(0), BasicFileAttributes.class);
+            if (newest != null && newest.fileKey.equals(now.fileKey()) && newest.size == now.size()) {
+                return newest;
+            }
+        } catch (NoSuchFileException _) {
+            // It is made again.
+        }
+        release();
+        FileChannel channel = open();
+        try {
+            if (endsInATornLine()) {
+                write(channel, new byte[] {'\n'});
+            }
+            Object fileKey =
+                    Files.readAttributes(file(0), BasicFileAttributes.class).fileKey();
+            newest = new Newest(channel, fileKey, channel.size());
+            return newest;
+        } catch (IOException e) {
+            channel.close();
+            throw e;
+        }
+    }
+
+    private static void write(FileChannel file, byte[] bytes) throws IOException {
+        Channels.newOutputStream(file).write(bytes);
+    }
+
+    private synchronized void release() {
+        try {
+            if (newest != null) {
+                newest.channel.close();
+            }
+        } catch (IOException e) {
+            LOG.error("Cannot close {}: {}", file(0), e.toString());
+        } finally {
+            newest = null;
         }
     }
 

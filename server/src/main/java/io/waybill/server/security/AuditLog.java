@@ -4,16 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ArrayNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import com.google.common.base.Ascii;
-import com.google.common.base.CharMatcher;
 import com.google.common.base.Throwables;
+import com.google.common.collect.Lists;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import io.waybill.catalog.Caller;
 import io.waybill.catalog.Operation;
+import io.waybill.catalog.Principal;
 import io.waybill.catalog.Reply;
 import io.waybill.catalog.Request;
 import io.waybill.ledger.UnavailableException;
@@ -23,36 +21,37 @@ import io.waybill.server.http.Call;
 import io.waybill.server.http.Rejection;
 import io.waybill.server.http.Route;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
-import org.apache.iceberg.util.JsonUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Who changed what, or tried to: one line of JSON for each change that this node received. A line holds parsed fields
- * of bounded size, so that a caller can neither hide one behind padding nor push older lines out with long ones.
- * Requests that changed nothing need no grant, so a flood of them goes to files of its own.
+ * Who changed what, or tried to: one {@link AuditLine} for each change that this node received. Requests that changed
+ * nothing need no grant, so a flood of them goes to files of its own, and so do {@linkplain AuditedReads reads}.
  */
 public final class AuditLog implements AutoCloseable {
-    private static final int MAX_TEXT = 200;
     private static final int MAX_SCOPES_IF_REFUSED = 10;
     private static final int MAX_REMEMBERED = 50_000;
-    private static final List<String> OPERATORS_FIELDS = List.of("name", "id", "member", "principal", "level");
+    private static final List<String> OPERATORS_FIELDS = List.of("name", "id", "member", "principal");
 
     private final AuditLock lock;
     private final AuditFiles files;
     private final AuditFiles overflow;
     private final OpenChanges open;
+    private final AuditedReads reads;
     private final InstantSource clock;
     /** The changes whose success this node has lately logged. */
     private final Set<HashCode> logged = Collections.newSetFromMap(Caffeine.newBuilder()
+            .executor(Runnable::run)
             .maximumSize(MAX_REMEMBERED)
             .<HashCode, Boolean>build()
             .asMap());
@@ -62,6 +61,7 @@ public final class AuditLog implements AutoCloseable {
         this.lock = new AuditLock(directory);
         this.overflow = new AuditFiles(directory, "overflow", maxBytes / 10);
         this.open = new OpenChanges(directory, maxBytes / 10, files);
+        this.reads = new AuditedReads(directory, maxBytes / 2, clock);
         this.clock = clock;
     }
 
@@ -75,8 +75,9 @@ public final class AuditLog implements AutoCloseable {
             if (!request.operation().mutates()) {
                 return access.apply(catalog).handle(request);
             }
-            ObjectNode line = describe(request);
-            Passage passage = new Passage(() -> withScopes(line.deepCopy(), request, true));
+            AuditLine line = describe(request);
+            List<Scope> scopes = scopesOf(request);
+            Passage passage = new Passage(() -> withScopes(line.copy(), scopes, true));
             Service guarded = access.apply(checked -> checked.caller().denial() == null
                     ? passage.allow().thenCompose(_ -> catalog.handle(checked))
                     : catalog.handle(checked));
@@ -84,21 +85,21 @@ public final class AuditLog implements AutoCloseable {
                     completedFuture(request).thenCompose(guarded::handle).exceptionallyCompose(AuditLog::asReply),
                     (reply, failure) -> {
                         boolean changed = passage.isAllowed() && mayHaveChanged(request, reply, failure);
-                        return write(withScopes(line, request, changed), reply, failure, changed)
+                        return write(withScopes(line, scopes, changed), reply, failure, changed)
                                 .thenRun(passage::end);
                     });
         };
     }
 
     /**
-     * An operator's changes, and those of the catalog's that are turned away before they reach it.
+     * An operator's changes, and those of the catalog's that are turned away before they reach it, and reads.
      *
      * @param access puts the check of grants before a route
      */
     public Route watch(UnaryOperator<Route> access, Route route) {
         boolean operators = TokenGate.isOperatorsChange(route);
         if (!operators && route.access() != Route.Access.WRITER) {
-            return access.apply(route);
+            return reads.watch(access.apply(route));
         }
         return route.handledBy(call -> {
             Passage passage = new Passage(() -> describe(route, call, true));
@@ -117,10 +118,10 @@ public final class AuditLog implements AutoCloseable {
 
     /** One request's way past the grants. */
     private final class Passage {
-        private final Supplier<ObjectNode> line;
+        private final Supplier<AuditLine> line;
         private OpenChanges.@Nullable Change change;
 
-        Passage(Supplier<ObjectNode> line) {
+        Passage(Supplier<AuditLine> line) {
             this.line = line;
         }
 
@@ -173,98 +174,83 @@ public final class AuditLog implements AutoCloseable {
         open.close();
         files.close();
         overflow.close();
+        reads.close();
         lock.close();
     }
 
-    private ObjectNode describe(Request request) {
+    private AuditLine describe(Request request) {
         Caller caller = request.caller();
-        ObjectNode line = line(caller.principal().name(), request.operation().name())
+        AuditLine line = line(
+                        clock.instant(),
+                        caller.principal(),
+                        request.parameters(),
+                        request.operation().name())
+                .putAny(Call.PREFIX, request.warehouse().prefix())
                 .put("client", caller.client())
-                .put("key", caller.key() == null ? null : bounded(caller.key()));
+                .put("key", caller.key());
         return request.operation() == Operation.DROP_TABLE && request.flag("purgeRequested")
                 ? line.put("purge", true)
                 : line;
     }
 
-    private ObjectNode describe(Route route, Call call, boolean withBody) {
-        ObjectNode line = line(call.principal().name(), route.method() + " " + route.path());
-        call.variables().forEach((name, value) -> line.put(name, bounded(value)));
+    private AuditLine describe(Route route, Call call, boolean withBody) {
+        AuditLine line = line(clock.instant(), call.principal(), call.query(), route.method() + " " + route.path());
+        call.variables().forEach(line::put);
         line.put("client", call.connection());
         if (withBody && call.body().length > 0 && call.body().length <= AccessApi.MAX_BODY_BYTES) {
             try {
-                addFields(call.json(), line.putObject("body"));
-            } catch (Rejection | IllegalArgumentException _) {
+                line.putObject("body", fieldsOf(call.json()));
+            } catch (Rejection _) {
                 // The status says that the body was malformed.
             }
         }
         return line;
     }
 
-    private static void addFields(JsonNode body, ObjectNode out) {
-        OPERATORS_FIELDS.stream()
-                .filter(field -> body.path(field).isTextual())
-                .forEach(field -> out.put(field, bounded(body.get(field).asText())));
-        if (body.has("level")) {
+    private static AuditLine fieldsOf(JsonNode body) {
+        AuditLine fields = new AuditLine().putTexts(body, OPERATORS_FIELDS);
+        if (!body.has("level")) {
+            return fields;
+        }
+        try {
             Grant grant = Grant.parse(body);
-            addScope(grant.scope(), out.put("level", grant.level().toString()));
+            return fields.put("level", grant.level().toString()).putScope(grant.scope());
+        } catch (IllegalArgumentException _) {
+            return fields.putTexts(body, List.of("level"));
+        }
+    }
+
+    private static List<Scope> scopesOf(Request request) {
+        try {
+            return Lists.transform(Needs.of(request), Grant::scope);
+        } catch (Rejection _) {
+            return List.of(new Scope(List.of(request.namespace().levels()), ""));
         }
     }
 
     /** A change that may have landed names all that it changed. */
-    private static ObjectNode withScopes(ObjectNode line, Request request, boolean changed) {
-        List<Grant> needs;
-        try {
-            needs = Needs.of(request);
-        } catch (Rejection _) {
-            needs = List.of(new Grant(
-                    "", Grant.Level.NONE, new Scope(List.of(request.namespace().levels()), "")));
-        }
-        int shown = changed ? needs.size() : Math.min(needs.size(), MAX_SCOPES_IF_REFUSED);
-        ArrayNode on = line.putArray("on");
-        needs.subList(0, shown).forEach(need -> addScope(need.scope(), on.addObject()));
-        if (shown < needs.size()) {
-            line.put("more", needs.size() - shown);
-        }
-        return line;
+    private static AuditLine withScopes(AuditLine line, List<Scope> scopes, boolean changed) {
+        int shown = changed ? scopes.size() : Math.min(scopes.size(), MAX_SCOPES_IF_REFUSED);
+        line.putScopes("on", scopes.subList(0, shown));
+        return shown < scopes.size() ? line.put("more", scopes.size() - shown) : line;
     }
 
-    private static void addScope(Scope scope, ObjectNode out) {
-        ArrayNode namespace = out.putArray("namespace");
-        String joined = String.join("\u001f", scope.namespace());
-        if (joined.length() <= MAX_TEXT) {
-            scope.namespace().forEach(namespace::add);
-        } else {
-            namespace.add(bounded(joined));
-        }
-        if (!scope.table().isEmpty()) {
-            out.put("table", bounded(scope.table()));
-        }
-    }
-
-    /** Long text keeps its start and a hash, by which it can still be told from any other. */
-    private static String bounded(String text) {
-        if (text.length() <= MAX_TEXT) {
-            return text;
-        }
-        String start = CharMatcher.javaIsoControl().replaceFrom(Ascii.truncate(text, MAX_TEXT / 2, "..."), '.');
-        return start + Hashing.sha256().hashString(text, UTF_8);
-    }
-
-    private ObjectNode line(String principal, String operation) {
-        return JsonUtil.mapper()
-                .createObjectNode()
-                .put("time", clock.instant().toString())
-                .put("principal", principal)
+    /** The fields with which every line begins. */
+    static AuditLine line(Instant time, Principal principal, Map<String, String> parameters, String operation) {
+        return new AuditLine()
+                .put("time", time.toString())
+                .put("principal", principal.name())
+                .putAny("user", principal.isAnonymous() ? null : parameters.get(TokenGate.END_USER))
                 .put("operation", operation);
     }
 
     private CompletableFuture<Void> write(
-            ObjectNode line, @Nullable Reply reply, @Nullable Throwable failure, boolean changed) {
+            AuditLine line, @Nullable Reply reply, @Nullable Throwable failure, boolean changed) {
         line.put("status", statusOf(reply, failure));
         if (reply != null) {
             line.put("snapshot-id", reply.headers().get(Headers.SNAPSHOT_ID)).put("replayed", isReplay(reply));
         }
-        byte[] bytes = line.toString().getBytes(UTF_8);
+        byte[] bytes = line.bytes();
         if (changed) {
             return files.append(bytes);
         }

@@ -75,7 +75,8 @@ public final class Oidc {
                 millis(claims.getExpirationTime()),
                 millis(claims.getExpirationTime()),
                 null,
-                signerOf(token));
+                signerOf(token),
+                null);
     }
 
     /** A claim of another shape gives no groups, and its token still counts. A dotted name may lead into an object. */

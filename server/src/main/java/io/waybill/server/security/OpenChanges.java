@@ -3,7 +3,7 @@ package io.waybill.server.security;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
  */
 final class OpenChanges implements AutoCloseable {
     private static final long MAX_BYTES = 40 << 20;
+    private static final byte[] ENDED = "{}".getBytes(UTF_8);
 
     private final AuditFiles log;
     private final AuditFiles journal;
@@ -39,19 +40,15 @@ final class OpenChanges implements AutoCloseable {
         recover();
     }
 
-    synchronized Change begin(ObjectNode line) {
+    synchronized Change begin(AuditLine line) {
         // One that would be rotated out of the journal before its answer is logged now.
         while (!open.isEmpty() && written - open.firstEntry().getValue().offset > keptBytes) {
             logUnanswered(open.pollFirstEntry().getValue().line);
         }
-        ObjectNode unanswered = line.deepCopy().putNull("status");
+        byte[] unanswered = line.copy().put("status", null).bytes();
         long number = ++lastNumber;
-        Change change = new Change(
-                number,
-                written,
-                log.failures(),
-                unanswered.toString().getBytes(UTF_8),
-                record(number + " " + unanswered));
+        Change change =
+                new Change(number, written, log.failures(), unanswered, journal.append(entry(number, unanswered)));
         open.put(number, change);
         return change;
     }
@@ -60,7 +57,7 @@ final class OpenChanges implements AutoCloseable {
     synchronized void end(Change change) {
         open.remove(change.number);
         if (log.failures() == change.failures) {
-            var _ = record(change.number + " {}");
+            var _ = journal.offerLazily(entry(change.number, ENDED));
         }
     }
 
@@ -76,10 +73,10 @@ final class OpenChanges implements AutoCloseable {
         var _ = log.append(line);
     }
 
-    private CompletableFuture<Void> record(String entry) {
-        byte[] bytes = entry.getBytes(UTF_8);
-        written += bytes.length + 1;
-        return journal.append(bytes);
+    private byte[] entry(long number, byte[] json) {
+        byte[] entry = Bytes.concat((number + " ").getBytes(UTF_8), json);
+        written += entry.length + 1;
+        return entry;
     }
 
     private void recover() {

@@ -16,8 +16,9 @@ import java.util.Map;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import org.apache.iceberg.util.JsonUtil;
+import org.jspecify.annotations.Nullable;
 
-/** OAuth2 as Iceberg's clients use it: client credentials, and token exchange, with which the Java client renews. */
+/** OAuth2 as Iceberg's clients use it: client credentials, and token exchange. With that the Java client renews, and Trino names a query's user. */
 record TokenApi(Tokens tokens, RuleBook rules) {
     private static final String EXCHANGE = "urn:ietf:params:oauth:grant-type:token-exchange";
 
@@ -50,33 +51,36 @@ record TokenApi(Tokens tokens, RuleBook rules) {
 
     /** Issues the token, by the rules that it is handed. */
     private Function<Rules, Tokens.Issued> login(Call call, Map<String, String> form) {
+        String subject = form.get("subject_token");
+        String user = subject == null ? null : Tokens.userIn(subject);
         String basic = call.credentials("Basic");
         if (!basic.isEmpty()) {
             String[] parts = decode(basic).split(":", 2);
-            return withBasicSecret(formDecoded(parts[0]), parts.length == 2 ? parts[1] : "");
+            return withBasicSecret(formDecoded(parts[0]), parts.length == 2 ? parts[1] : "", user);
         }
-        String subject = form.get("subject_token");
         if (subject == null) {
-            return withSecret(form.getOrDefault("client_id", ""), form.getOrDefault("client_secret", ""));
+            return withSecret(form.getOrDefault("client_id", ""), form.getOrDefault("client_secret", ""), null);
         }
-        Bearer bearer = tokens.read(subject).join();
+        // The actor's grants count, since nothing vouches for the user.
+        Bearer bearer = tokens.read(user == null ? subject : form.getOrDefault("actor_token", subject))
+                .join();
         if (bearer.secretMark() == null) {
             throw Tokens.refusal("Only the OIDC provider renews its tokens: set oauth2-server-uri");
         }
-        return current -> tokens.exchange(current, bearer);
+        return current -> tokens.exchange(current, bearer, user);
     }
 
-    private Function<Rules, Tokens.Issued> withSecret(String principal, String secret) {
-        return current -> tokens.issue(current, tokens.requireSecret(current, principal, secret));
+    private Function<Rules, Tokens.Issued> withSecret(String principal, String secret, @Nullable String user) {
+        return current -> tokens.issue(current, tokens.requireSecret(current, principal, secret), user);
     }
 
     /** OAuth2 has clients form-encode both parts, and Iceberg's do not. No name holds a % or a +, but a secret may. */
-    private Function<Rules, Tokens.Issued> withBasicSecret(String principal, String secret) {
+    private Function<Rules, Tokens.Issued> withBasicSecret(String principal, String secret, @Nullable String user) {
         return current -> {
             try {
-                return withSecret(principal, secret).apply(current);
+                return withSecret(principal, secret, user).apply(current);
             } catch (Rejection _) {
-                return withSecret(principal, formDecoded(secret)).apply(current);
+                return withSecret(principal, formDecoded(secret), user).apply(current);
             }
         };
     }

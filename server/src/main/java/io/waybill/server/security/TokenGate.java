@@ -13,6 +13,7 @@ import io.waybill.server.http.Route;
 import io.waybill.server.http.Route.Access;
 import io.waybill.server.security.Grant.Level;
 import io.waybill.server.security.Tokens.Bearer;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -21,6 +22,9 @@ import java.util.function.Function;
 
 /** Admits callers by their bearer tokens. */
 record TokenGate(Tokens tokens, RuleBook rules, BooleanSupplier hasLeader) implements Gate {
+    /** The gate sets this in a call's query, or removes it: whom the token's principal says that it acts for. */
+    static final String END_USER = "end-user";
+
     /** What an operator needs in order to see why there is no majority. */
     private static final Set<String> MONITORING =
             Set.of("/metrics", "/v1/nodes", "/v1/admin/status", "/v1/admin/overview");
@@ -36,13 +40,22 @@ record TokenGate(Tokens tokens, RuleBook rules, BooleanSupplier hasLeader) imple
         CompletableFuture<Principal> principal = token.isEmpty()
                 ? CompletableFuture.failedFuture(
                         Tokens.refusal("This request needs a bearer token. POST /v1/oauth/tokens issues them"))
-                : tokens.read(token).thenCompose(bearer -> check(route, bearer));
+                : tokens.read(token).thenCompose(bearer -> {
+                    noteUser(call, bearer);
+                    return check(route, bearer);
+                });
         return route.access() != Access.WRITER
                 ? principal
                 : principal.exceptionally(failure -> {
                     Rejection rejection = Rejection.in(failure);
                     throw rejection == null ? new CompletionException(failure) : withoutCleanUp(rejection);
                 });
+    }
+
+    private static void noteUser(Call call, Bearer bearer) {
+        if (!Objects.equals(call.query().get(END_USER), bearer.user())) {
+            call.query().compute(END_USER, (_, _) -> bearer.user());
+        }
     }
 
     /** A caller is admitted before its body, which it can hold back for long, so it is checked once more. */

@@ -15,7 +15,10 @@ import com.nimbusds.jose.JWSHeader;
 import com.nimbusds.jose.crypto.MACSigner;
 import com.nimbusds.jose.crypto.MACVerifier;
 import com.nimbusds.jose.jwk.JWK;
+import com.nimbusds.jwt.JWT;
 import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.JWTParser;
+import com.nimbusds.jwt.PlainJWT;
 import com.nimbusds.jwt.SignedJWT;
 import io.waybill.catalog.Principal;
 import io.waybill.protocol.Problem;
@@ -39,7 +42,10 @@ final class Tokens {
     /** In a token that was had by exchange: when it ends, which is later than its {@code exp}. */
     private static final String END_CLAIM = "end";
 
+    private static final String USER_CLAIM = "user";
+
     private final Cache<String, Bearer> verified = Caffeine.newBuilder()
+            .executor(Runnable::run)
             .maximumWeight(32 << 20)
             .weigher((String token, Bearer _) -> token.length())
             .expireAfterWrite(Duration.ofMinutes(5))
@@ -56,6 +62,7 @@ final class Tokens {
      * @param dueAtMillis when its holder should log in again
      * @param secretMark ties one of our tokens to the secret that bought it; null in a provider's token
      * @param signer the provider's key that signed it; null in one of ours
+     * @param user whom the principal said that it acts for. Only the audit log goes by it
      */
     record Bearer(
             String principal,
@@ -64,7 +71,8 @@ final class Tokens {
             long dueAtMillis,
             long expiresAtMillis,
             @Nullable String secretMark,
-            @Nullable JWK signer) {
+            @Nullable JWK signer,
+            @Nullable String user) {
         /** All that the token itself says of its principal. */
         Principal claimed() {
             return new Principal(principal, principal, 0, groups);
@@ -97,8 +105,8 @@ final class Tokens {
         return principal;
     }
 
-    Issued issue(Rules rules, String principal) {
-        return new Issued(sign(claims(rules, principal, now(rules) + lifetime.toMillis())), lifetime);
+    Issued issue(Rules rules, String principal, @Nullable String user) {
+        return new Issued(sign(claims(rules, principal, user, now(rules) + lifetime.toMillis())), lifetime);
     }
 
     /** A node that cannot trust its rules may have the time of an empty or old disk too, so its own clock counts. */
@@ -111,20 +119,21 @@ final class Tokens {
      * Without the secret, a token buys at most one more lifetime. The new one keeps the old {@code exp}, since Iceberg's
      * Java client sends its secret only once that has passed.
      */
-    Issued exchange(Rules rules, Bearer bearer) {
+    Issued exchange(Rules rules, Bearer bearer, @Nullable String user) {
         String principal = requireValid(rules, bearer).name();
         long now = now(rules);
         long end = Math.min(now, bearer.dueAtMillis()) + lifetime.toMillis();
         return new Issued(
-                sign(claims(rules, principal, bearer.dueAtMillis()).claim(END_CLAIM, end)),
+                sign(claims(rules, principal, user, bearer.dueAtMillis()).claim(END_CLAIM, end)),
                 Duration.ofMillis(Math.max(0, end - now)));
     }
 
-    private JWTClaimsSet.Builder claims(Rules rules, String principal, long dueAtMillis) {
+    private JWTClaimsSet.Builder claims(Rules rules, String principal, @Nullable String user, long dueAtMillis) {
         return new JWTClaimsSet.Builder()
                 .issuer(ISSUER)
                 .subject(principal)
                 .expirationTime(Date.from(Instant.ofEpochMilli(dueAtMillis)))
+                .claim(USER_CLAIM, user)
                 .claim(SECRET_CLAIM, secretMark(rules, principal));
     }
 
@@ -181,11 +190,33 @@ final class Tokens {
                 long due = claims.getExpirationTime().toInstant().toEpochMilli();
                 long end = Objects.requireNonNullElse(claims.getLongClaim(END_CLAIM), due);
                 return new Bearer(
-                        claims.getSubject(), List.of(), 0, due, end, claims.getStringClaim(SECRET_CLAIM), null);
+                        claims.getSubject(),
+                        List.of(),
+                        0,
+                        due,
+                        end,
+                        claims.getStringClaim(SECRET_CLAIM),
+                        null,
+                        claims.getStringClaim(USER_CLAIM));
             }
             throw refusal("The token's signature is wrong");
         } catch (ParseException | JOSEException | IllegalArgumentException e) {
             throw refusal("The token is not a JWT from this catalog or its OIDC provider");
+        }
+    }
+
+    /**
+     * The user that a token names, on its holder's word alone: the subject of an unsigned JWT, as Trino sends for each query,
+     * or the user in one of ours.
+     */
+    static @Nullable String userIn(String token) {
+        try {
+            JWT parsed = JWTParser.parse(token);
+            JWTClaimsSet claims = parsed.getJWTClaimsSet();
+            String user = parsed instanceof PlainJWT ? claims.getSubject() : claims.getStringClaim(USER_CLAIM);
+            return user == null ? null : AuditLine.bounded(user);
+        } catch (ParseException | RuntimeException _) {
+            return null;
         }
     }
 

@@ -23,7 +23,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.apache.iceberg.catalog.Namespace;
-import org.apache.iceberg.util.JsonUtil;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -53,7 +52,7 @@ class UnansweredChangeTest {
             Files.delete(newest);
             Files.createDirectory(newest);
             try (OpenChanges open = new OpenChanges(dir, 100_000, log)) {
-                open.end(open.begin(JsonUtil.mapper().createObjectNode().put("principal", "later")));
+                open.end(open.begin(new AuditLine().put("principal", "later")));
             }
         }
         Files.delete(newest);
