@@ -66,6 +66,11 @@ public enum FormatLevel {
         return isAtLeast(V4);
     }
 
+    /** A node of 0.5.0 would let stock writers pack a large table's short manifests together again, all in one commit. */
+    public boolean boundsManifests() {
+        return isAtLeast(V4);
+    }
+
     public boolean isAtLeast(FormatLevel other) {
         return compareTo(other) >= 0;
     }

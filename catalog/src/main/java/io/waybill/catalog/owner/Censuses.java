@@ -9,6 +9,7 @@ import io.waybill.tables.commit.Addition;
 import io.waybill.tables.commit.fileguard.Census;
 import io.waybill.tables.commit.fileguard.CensusTaker;
 import io.waybill.tables.files.StorageException;
+import io.waybill.tables.manifest.LargeTables;
 import io.waybill.tables.manifest.Manifests;
 import io.waybill.tables.memory.Reservation;
 import io.waybill.tables.state.Draft;
@@ -31,6 +32,12 @@ public final class Censuses {
     /** Tables that got theirs together, as after an upgrade, are renewed over this long. */
     private static final Duration SPREAD = Duration.ofHours(6);
 
+    /** Longer than a monthly job waits. A table that rests for longer stops costing each node 8 bytes a file. */
+    private static final Duration LONGEST_REST = Duration.ofDays(35);
+
+    /** Each try may read the whole table, so one that has failed is not soon made again. */
+    private static final Duration BETWEEN_RENEWALS = Duration.ofHours(1);
+
     private static final int LARGE_AT_ONCE = 4;
     private static final int MAX_LOSSES = 10_000;
 
@@ -47,6 +54,11 @@ public final class Censuses {
             .executor(Runnable::run)
             .build();
 
+    private final Cache<Long, Long> renewedAtMillis = Caffeine.newBuilder()
+            .maximumSize(MAX_LOSSES)
+            .executor(Runnable::run)
+            .build();
+
     private record Counted(long tableId, long snapshotId) {}
 
     Censuses(Ledger ledger, Manifests manifests, Platform platform, LongFunction<Draft> tables) {
@@ -56,16 +68,29 @@ public final class Censuses {
         this.tables = tables;
     }
 
-    /** Takes main's again before it lapses, if main has moved since, so that no commit to a busy table waits for that. */
+    /** Whether a table is to have a census of main at all times, since its next commit would wait long for one. */
+    public boolean keepsReady(long tableId) {
+        return keepsReady(tables.apply(tableId));
+    }
+
+    private static boolean keepsReady(Draft table) {
+        return LargeTables.filesOnMain(table.lineage()) > CensusTaker.FEW_FILES
+                && table.nowMillis() - table.base().updatedAtMillis() < LONGEST_REST.toMillis();
+    }
+
+    /** Takes main's again before it lapses, so that no commit to a busy or a large table waits for that. */
     public void renew(long tableId) {
         Draft table = tables.apply(tableId);
         Long head = table.headOf(SnapshotRef.MAIN_BRANCH);
-        Census census = head == null ? null : Census.find(table.lineage(), head, table.nowMillis());
+        Long last = renewedAtMillis.getIfPresent(tableId);
+        if (head == null || (last != null && table.nowMillis() - last < BETWEEN_RENEWALS.toMillis())) {
+            return;
+        }
+        Census census = Census.find(table.lineage(), head, table.nowMillis());
         long age = EARLIEST_RENEWAL.toMillis() + Math.floorMod(tableId, SPREAD.toMillis());
-        if (head != null
-                && census != null
-                && census.snapshotId() != head
-                && table.nowMillis() - census.takenMillis() > age) {
+        boolean isDue = census == null || table.nowMillis() - census.takenMillis() > age;
+        if (isDue && ((census != null && census.snapshotId() != head) || keepsReady(table))) {
+            renewedAtMillis.put(tableId, table.nowMillis());
             alone(tableId, () -> take(table, head));
         }
     }

@@ -13,6 +13,7 @@ import io.waybill.ledger.Ledger;
 import io.waybill.tables.cleanup.Retention;
 import io.waybill.tables.commit.compat.Sender;
 import io.waybill.tables.commit.rebase.RebaseConsent;
+import io.waybill.tables.manifest.LargeTables;
 import io.waybill.tables.state.Profile;
 import io.waybill.tables.state.ShownProperties;
 import io.waybill.tables.state.TableState;
@@ -60,10 +61,18 @@ final class Shown {
             }
         }
         return shown.and(writeModes.of(table, Profile.isStreaming(inherited.get(own, Profile.PROPERTY))))
+                .and(isLarge(table) ? LargeTables.NO_MERGING : ShownProperties.NONE)
                 .and(
                         Drills.forbidDeletion(ledger, copies.sharesFilesWithOriginal(table))
                                 ? noGc
                                 : ShownProperties.NONE);
+    }
+
+    boolean isLarge(TableState table) {
+        return LargeTables.include(
+                table.definition(),
+                LargeTables.filesOnMain(table.lineage(ledger.rows())),
+                () -> FormatLevel.inForce(ledger.rows()));
     }
 
     /** Every setting in force, and what all clients are shown beside them. */

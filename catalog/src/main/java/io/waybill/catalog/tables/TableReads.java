@@ -285,16 +285,18 @@ public final class TableReads {
     }
 
     private String briefly(TableState table, Namespace namespace, String held) {
-        // A plain append reads no row for this. Its sender learns of other shown properties at its next load.
+        // A plain append reads no row for this. Its sender learns of other shown properties at its next load, but must
+        // know before its next overwrite that the table has grown large.
         String token = tokens.following(held, table);
-        List<Segment> head;
-        if (token != null) {
-            head = MetadataJson.head(table, false);
-        } else {
-            ShownProperties properties = shown.toOwnClients(table, Inherited.once(ledger.rows(), namespace));
-            token = tokens.of(table.id(), table.head(), properties);
-            head = MetadataJson.head(table.showing(properties), true);
+        ShownProperties properties = null;
+        if (token == null || shown.isLarge(table)) {
+            ShownProperties now = shown.toOwnClients(table, Inherited.once(ledger.rows(), namespace));
+            String current = tokens.of(table.id(), table.head(), now);
+            properties = current.equals(token) ? null : now;
+            token = current;
         }
+        List<Segment> head =
+                MetadataJson.head(properties == null ? table : table.showing(properties), properties != null);
         return "{\"token\":" + MetadataJson.quote(token) + "," + sizesField(table)
                 + fileFields(table, null)
                 + "\"full\":true,\"deferred\":true,\"named\":" + MetadataJson.namedSnapshots(table) + ",\"metadata\":"

@@ -282,7 +282,7 @@ public final class Janitor {
     private void tend(Changed changed, Consumer<Command> finished) {
         long tableId = changed.tableId();
         Transaction basis = new Transaction(ledger.rows());
-        boolean expiring = expirer.expire(changed, basis);
+        boolean expiring = expirer.expire(changed, basis) || pipeline.censuses().keepsReady(tableId);
         TableState table = pipeline.committed(tableId);
         if (table != null && table.head().filedAtMillis() < ledger.now() - MAX_UNFILED.toMillis()) {
             table = pipeline.filed(tableId);

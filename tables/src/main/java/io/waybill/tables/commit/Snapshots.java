@@ -59,6 +59,10 @@ public final class Snapshots {
         this.merger = new ManifestMerger(manifests);
     }
 
+    public ManifestMerger merger() {
+        return merger;
+    }
+
     public Manifests manifests() {
         return manifests;
     }

@@ -506,7 +506,7 @@ public final class StandardCommit implements Change {
             boolean inTime = !follows && !snapshot.hasStaleNumbers(draft, formatVersion);
             if (inTime
                     && !snapshot.hasStaleEntries(draft.lineage(), inRequest)
-                    && !snapshot.isCrowded(draft.lineage())) {
+                    && !snapshot.isCrowded(draft, inRequest)) {
                 snapshot.addUnchanged(draft, formatVersion, inRequest, uploads);
             } else if (inTime) {
                 // Only its list is made again. It keeps its sequence number and first row id, even if they skip ahead.

@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.PartitionSpec;
@@ -34,7 +35,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps manifest lists short. Small manifests are merged in the background, and the next list that the catalog writes
- * for the table takes the result in their place. So merging adds no snapshot, and no writer conflicts with it.
+ * for the table takes the result in their place. So merging adds no snapshot, and no writer conflicts with it. In
+ * {@link LargeTables}, a manifest that is too long is split in the same way.
  */
 public final class ManifestMerger {
     /** Well below Iceberg's default of 100, at which every stock writer would start merging by itself. */
@@ -99,21 +101,17 @@ public final class ManifestMerger {
         if (shorter != null) {
             return shorter;
         }
-        List<Manifest> sources = list.size() < minCount(table)
-                ? List.of()
-                : Stream.of(ManifestContent.values())
-                        .map(content -> choose(table, list, content))
-                        .max(Comparator.comparingInt(List::size))
-                        .orElseThrow();
-        if (sources.size() < 2) {
+        long mostFiles = mostFiles(draft);
+        List<Manifest> sources = choose(table, list, mostFiles);
+        if (sources.isEmpty()) {
             return list;
         }
-        ManifestContent content = sources.getFirst().content();
         KnownDirectories own = KnownDirectories.before(draft);
-        if (list.stream().filter(mergeable(table, content)).count() >= OVERDUE * minCount(table)) {
+        Predicate<Manifest> alike = mergeable(table, sources.getFirst().content(), mostFiles);
+        if (sources.size() > 1 && list.stream().filter(alike).count() >= OVERDUE * minCount(table)) {
             // Merges have been outrun or spoilt. This commit waits for a small one, or every stock writer would.
             CriticalSection.leaveLater();
-            Merge merge = merge(table, sources.subList(0, sources.size() / 2 + 1), own);
+            Merge merge = merge(table, sources.subList(0, sources.size() / 2 + 1), mostFiles, own);
             return merge == null ? list : requireNonNull(merge.applyTo(list, uploads));
         }
         if (running.size() < MAX_RUNNING && running.add(tableId)) {
@@ -121,9 +119,17 @@ public final class ManifestMerger {
             var _ = manifests
                     .warehouse()
                     .parallel()
-                    .start(() -> mergeForLater(tableId, table, sources, own, snapshotId, stamp));
+                    .start(() ->
+                            mergeForLater(tableId, () -> merge(table, sources, mostFiles, own), snapshotId, stamp));
         }
         return list;
+    }
+
+    /** Whether a list needs {@link #shorten}, since its table's writers have been told not to merge. */
+    public boolean isLeftWork(Draft draft, List<Manifest> list) {
+        return LargeTables.include(draft)
+                && !choose(draft.definition(), list, LargeTables.FILES_PER_MANIFEST)
+                        .isEmpty();
     }
 
     private static long minCount(Definition table) {
@@ -137,24 +143,50 @@ public final class ManifestMerger {
                 TableProperties.MANIFEST_TARGET_SIZE_BYTES, TableProperties.MANIFEST_TARGET_SIZE_BYTES_DEFAULT);
     }
 
-    private Predicate<Manifest> mergeable(Definition table, ManifestContent content) {
+    private static long mostFiles(Draft table) {
+        return LargeTables.include(table) ? LargeTables.FILES_PER_MANIFEST : Integer.MAX_VALUE;
+    }
+
+    private Predicate<Manifest> mergeable(Definition table, ManifestContent content, long mostFiles) {
         long largest = targetBytes(table) / 2;
         return manifest -> manifest.content() == content
                 && manifest.length() < largest
-                && manifest.keyMetadata() == null
+                && manifest.liveFiles() < mostFiles / 2
+                && canCopy(table, manifest);
+    }
+
+    private boolean canCopy(Definition table, Manifest manifest) {
+        return manifest.keyMetadata() == null
                 && manifest.partitionSpecId() == table.metadata().defaultSpecId()
                 && (table.formatVersion() < 3 || !manifest.isData() || manifest.firstRowId() != null)
                 && failed.getIfPresent(manifest.path()) == null;
     }
 
+    /** Several manifests to merge, or else one to split, or none. */
+    private List<Manifest> choose(Definition table, List<Manifest> list, long mostFiles) {
+        if (list.size() >= minCount(table)) {
+            List<Manifest> data = smallest(table, list, ManifestContent.DATA, mostFiles);
+            List<Manifest> deletes = smallest(table, list, ManifestContent.DELETES, mostFiles);
+            if (data.size() > 1 || deletes.size() > 1) {
+                return deletes.size() > data.size() ? deletes : data;
+            }
+        }
+        for (Manifest manifest : list) {
+            if (manifest.liveFiles() > 2 * mostFiles && canCopy(table, manifest)) {
+                return List.of(manifest);
+            }
+        }
+        return List.of();
+    }
+
     /** The smallest manifests of the current spec, and then each that is no more than twice their sum: a file is copied log n times. */
-    private List<Manifest> choose(Definition table, List<Manifest> list, ManifestContent content) {
+    private List<Manifest> smallest(Definition table, List<Manifest> list, ManifestContent content, long mostFiles) {
         if (!table.metadata().propertyAsBoolean(TableProperties.MANIFEST_MERGE_ENABLED, true)) {
             return List.of();
         }
         long targetBytes = targetBytes(table);
         List<Manifest> small = list.stream()
-                .filter(mergeable(table, content))
+                .filter(mergeable(table, content, mostFiles))
                 .sorted(Comparator.comparingLong(Manifest::liveFiles))
                 .toList();
         if (small.size() < minCount(table)) {
@@ -165,7 +197,9 @@ public final class ManifestMerger {
         long bytes = 0;
         for (Manifest next : small) {
             bytes += next.length();
-            if (bytes > targetBytes || (count > small.size() / 2 && next.liveFiles() > 2 * files)) {
+            if (bytes > targetBytes
+                    || files + next.liveFiles() > mostFiles
+                    || (count > small.size() / 2 && next.liveFiles() > 2 * files)) {
                 break;
             }
             files += next.liveFiles();
@@ -174,10 +208,9 @@ public final class ManifestMerger {
         return small.subList(0, count);
     }
 
-    private void mergeForLater(
-            long tableId, Definition table, List<Manifest> sources, KnownDirectories own, long snapshotId, long stamp) {
+    private void mergeForLater(long tableId, Supplier<@Nullable Merge> work, long snapshotId, long stamp) {
         try {
-            Merge merge = merge(table, sources, own);
+            Merge merge = work.get();
             if (merge != null) {
                 ready.put(tableId, new Ready(merge, snapshotId, stamp));
             }
@@ -186,9 +219,9 @@ public final class ManifestMerger {
         }
     }
 
-    private @Nullable Merge merge(Definition table, List<Manifest> sources, KnownDirectories own) {
+    private @Nullable Merge merge(Definition table, List<Manifest> sources, long mostFiles, KnownDirectories own) {
         try {
-            return Reservation.apart(() -> build(table, sources, own));
+            return Reservation.apart(() -> build(table, sources, mostFiles, own));
         } catch (NoRoom e) {
             LOG.debug("No memory to merge manifests; a later commit tries again", e);
         } catch (RuntimeException e) {
@@ -197,12 +230,12 @@ public final class ManifestMerger {
         return null;
     }
 
-    /** Null unless two of the manifests can be read. */
-    private @Nullable Merge build(Definition table, List<Manifest> candidates, KnownDirectories own) {
+    /** Null unless the only manifest can be read, or two of several. */
+    private @Nullable Merge build(Definition table, List<Manifest> candidates, long mostFiles, KnownDirectories own) {
         Manifest first = candidates.getFirst();
         PartitionSpec spec = table.metadata().spec(first.partitionSpecId());
-        SplitBuilder builder =
-                new SplitBuilder(spec, () -> manifests.builder(table, spec, first.content(), Manifest.UNASSIGNED));
+        SplitBuilder builder = new SplitBuilder(
+                spec, mostFiles, () -> manifests.builder(table, spec, first.content(), Manifest.UNASSIGNED));
         List<Optional<FileStream<LiveFile>>> contents =
                 manifests.warehouse().parallel().map(candidates, it -> read(table, spec, it, own));
         List<Manifest> sources = new ArrayList<>();
@@ -218,7 +251,7 @@ public final class ManifestMerger {
                 }
             }
         }
-        if (sources.size() < 2) {
+        if (sources.size() < Math.min(2, candidates.size())) {
             return null;
         }
         // Every entry now spells out its row id, so the manifests need no new range.

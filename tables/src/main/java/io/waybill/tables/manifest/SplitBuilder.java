@@ -15,7 +15,8 @@ import org.apache.iceberg.types.Types;
 
 /**
  * Builds as many manifests as it takes for each to have partition ranges that all readers agree on. Java takes each half
- * of a UUID as signed and others do not, so UUIDs of different signs go apart. Any other files go into one.
+ * of a UUID as signed and others do not, so UUIDs of different signs go apart. Any other files go into one, until
+ * that is full.
  */
 public final class SplitBuilder {
     /** Each field multiplies the builders that are open at once by four. */
@@ -23,9 +24,17 @@ public final class SplitBuilder {
 
     private final int[] uuidFields;
     private final Supplier<ManifestBuilder> newBuilder;
+    private final long mostFiles;
     private final Map<Integer, ManifestBuilder> bySigns = new LinkedHashMap<>();
+    private final List<NewManifest> built = new ArrayList<>();
+    private long files;
 
     public SplitBuilder(PartitionSpec spec, Supplier<ManifestBuilder> newBuilder) {
+        this(spec, Long.MAX_VALUE, newBuilder);
+    }
+
+    SplitBuilder(PartitionSpec spec, long mostFiles, Supplier<ManifestBuilder> newBuilder) {
+        this.mostFiles = mostFiles;
         this.uuidFields = givesRanges(spec) ? uuidFields(spec) : new int[0];
         this.newBuilder = newBuilder;
     }
@@ -39,7 +48,7 @@ public final class SplitBuilder {
         return givesRanges(spec) ? 1 << (2 * uuidFields(spec).length) : 1;
     }
 
-    /** The builder to which a file belongs. */
+    /** The builder to which a file belongs. Ask once for each. */
     public ManifestBuilder of(DataFile file) {
         return builderFor((StructLike) file);
     }
@@ -49,9 +58,13 @@ public final class SplitBuilder {
     }
 
     public List<NewManifest> build() {
-        List<NewManifest> built = new ArrayList<>();
-        bySigns.values().forEach(builder -> built.add(builder.build()));
+        finishOpen();
         return built;
+    }
+
+    private void finishOpen() {
+        bySigns.values().forEach(builder -> built.add(builder.build()));
+        bySigns.clear();
     }
 
     private ManifestBuilder builderFor(StructLike file) {
@@ -60,6 +73,10 @@ public final class SplitBuilder {
             UUID value = file.get(ManifestFormat.PARTITION, StructLike.class).get(field, UUID.class);
             signs = 2 * signs + (value != null && value.getMostSignificantBits() < 0 ? 1 : 0);
             signs = 2 * signs + (value != null && value.getLeastSignificantBits() >= 0 ? 1 : 0);
+        }
+        if (files++ == mostFiles) {
+            finishOpen();
+            files = 1;
         }
         return bySigns.computeIfAbsent(signs, _ -> newBuilder.get());
     }

@@ -67,6 +67,11 @@ public record TableState(
         return then.isSameVersion(head) ? this : new Reading(ledger, rows, id, then, this, () -> {}).table();
     }
 
+    /** Only for looking its heads up. It reads no row for a recent one. */
+    public Lineage lineage(Rows rows) {
+        return new Lineage(id, new Overlay(rows, List.of()), refs, recent);
+    }
+
     /** Only to be rendered in a reply. */
     public TableState showing(ShownProperties shown) {
         return shown.isEmpty()

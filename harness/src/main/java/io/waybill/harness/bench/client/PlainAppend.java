@@ -103,7 +103,7 @@ final class PlainAppend {
         lookForOwn(table);
         JsonNode head = snapshot(table, table.path("current-snapshot-id").asLong());
         List<Manifest> inherited = head == null ? List.of() : manifestsOf(head);
-        if (head == null || isMergeDue(inherited)) {
+        if (head == null || (merges(table) && isMergeDue(inherited))) {
             return null;
         }
         metrics.attempts().increment();
@@ -238,6 +238,12 @@ final class PlainAppend {
                 .filter(snapshot -> snapshot.path("snapshot-id").asLong() == id)
                 .findAny()
                 .orElse(null);
+    }
+
+    private static boolean merges(JsonNode table) {
+        return table.path("properties")
+                .path(TableProperties.MANIFEST_MERGE_ENABLED)
+                .asBoolean(true);
     }
 
     private static boolean isMergeDue(List<Manifest> inherited) {

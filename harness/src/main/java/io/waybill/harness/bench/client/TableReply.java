@@ -69,7 +69,7 @@ record TableReply(Body body, String metadataLocation, long lastSequence) {
 
     /** The same as JSON, and without the table's definition. */
     JsonNode outline(long since) {
-        return tree(since, Set.of("snapshot-log", "metadata-log", "schemas", "partition-specs", "properties"));
+        return tree(since, Set.of("snapshot-log", "metadata-log", "schemas", "partition-specs"));
     }
 
     private ObjectNode tree(long wanted, Set<String> skipped) {

@@ -374,18 +374,27 @@ public final class SentSnapshot {
         }
     }
 
-    /**
-     * Whether it is an append that has lost a race, with so many manifests that writers will soon merge them. Each
-     * rival would then spend seconds on the same merge. A list that is made here gets the catalog's merges instead.
-     */
-    public boolean isCrowded(Lineage table) {
-        return sent.is(DataOperations.APPEND)
-                && !hasChild
+    /** Whether its list is better made here, and so gets the catalog's merges. */
+    public boolean isCrowded(Draft draft, @Nullable SentSnapshot parentInRequest) {
+        return !hasChild
                 && sent.keyId() == null
-                && GuessedManifests.isRetry(sent)
-                && !expiry.hasStruck(table)
-                && list.get().size() >= CROWDED_LIST
+                && !expiry.hasStruck(draft.lineage())
+                && (isAboutToMerge() || leavesMerging(draft, parentInRequest))
                 && list.get().stream().allMatch(Manifest::hasCounts);
+    }
+
+    /** An append that has lost a race, with so many manifests that each rival would soon spend seconds on the same merge. */
+    private boolean isAboutToMerge() {
+        return sent.is(DataOperations.APPEND)
+                && GuessedManifests.isRetry(sent)
+                && list.get().size() >= CROWDED_LIST;
+    }
+
+    /** Of Iceberg's Java library, which would have merged by itself. Other writers are not known to take a new list well. */
+    private boolean leavesMerging(Draft draft, @Nullable SentSnapshot parentInRequest) {
+        return sent.summary().containsKey("iceberg-version")
+                && snapshots.merger().isLeftWork(draft, list.get())
+                && inspect(draft.lineage(), parentInRequest).exact();
     }
 
     /** Whether a manifest that it brings in is listed under this partition spec. One that cannot be read may be. */
@@ -547,7 +556,7 @@ public final class SentSnapshot {
                 formatVersion,
                 parent,
                 Summaries.corrected(read, sizes),
-                isCrowded(table)
+                !rebased && isCrowded(draft, parentInRequest)
                         ? new ManifestRebaser.Result(content.created(), content.kept(), content.contents())
                         : content,
                 files(read, content.contents()),

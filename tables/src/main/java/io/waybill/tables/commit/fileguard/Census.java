@@ -186,11 +186,7 @@ public record Census(
     private boolean hasAtLeast(int times, Lineage table, FileId file) {
         int found = 0;
         for (int part = 0; part < parts.size(); part++) {
-            byte[] hashes = table.rows().note(key(table.tableId(), id, part, noteOf(file.high(), parts.get(part))));
-            if (hashes == null) {
-                // The ledger's time has leapt since the attempt read it.
-                throw new Superseded();
-            }
+            byte[] hashes = note(table, part, noteOf(file.high(), parts.get(part)));
             for (Unpacker in = new Unpacker(hashes); in.hasMore(); ) {
                 if (in.fixed() == file.high() && ++found == times) {
                     return true;
@@ -198,6 +194,20 @@ public record Census(
             }
         }
         return false;
+    }
+
+    byte[] note(Lineage table, int part, int note) {
+        byte[] hashes = table.rows().note(key(table.tableId(), id, part, note));
+        if (hashes == null) {
+            // The ledger's time has leapt since the attempt read it.
+            throw new Superseded();
+        }
+        return hashes;
+    }
+
+    /** Whether its own notes have the files of this very snapshot. */
+    boolean counts(long snapshot) {
+        return id != OF_NOTES && snapshotId == snapshot;
     }
 
     /** The table's list of censuses, with this one first. One that a commit may be waiting for pushes out no older one. */

@@ -29,10 +29,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes one {@link Census}, in memory that does not grow with the table. */
 public final class CensusTaker {
+    /** So many are read in about a second. */
+    public static final int FEW_FILES = 10_000;
+
     private static final long MANIFEST_BYTES_AT_ONCE = 16 << 20;
     private static final int MAX_FILES_AT_ONCE = 250_000;
     private static final int FILES_PER_PIECE = 1000;
-    private static final int FEW_FILES = 10_000;
     private static final int LEAST_BYTES_PER_ENTRY = 16;
     private static final Duration LONGEST_WAIT = Duration.ofSeconds(60);
     private static final int FILES_PER_NOTE = 256;
@@ -77,7 +79,35 @@ public final class CensusTaker {
         }
         boolean childless =
                 landed.serial() == table.lastSerial() || lineage.ancestry().endsItsLine(landed.place());
-        List<Manifest> list = listOf(snapshotId);
+        Census earlier = Census.find(lineage, snapshotId, table.nowMillis(), true);
+        if (earlier != null && earlier.counts(snapshotId)) {
+            copy(earlier);
+        } else {
+            read(listOf(snapshotId));
+        }
+        long stamp = landed.receipt().stamp();
+        boolean whole = lost == null;
+        Census census =
+                new Census(id, snapshotId, stamp, table.lastSerial(), childless, table.nowMillis(), whole, parts);
+        store(List.of(census.listing(lineage, table.nowMillis())));
+    }
+
+    /** A snapshot's files never change, so a table at rest costs storage nothing. */
+    private void copy(Census earlier) {
+        for (int notes : earlier.parts()) {
+            int part = parts.size();
+            for (List<Integer> some :
+                    Lists.partition(IntStream.range(0, notes).boxed().toList(), NOTES_PER_COMMAND)) {
+                store(some.stream()
+                        .<Edit>map(note -> new Edit.Note(
+                                Census.key(table.tableId(), id, part, note), earlier.note(table.lineage(), part, note)))
+                        .toList());
+            }
+            parts.add(notes);
+        }
+    }
+
+    private void read(List<Manifest> list) {
         if (filesIn(list) <= FEW_FILES) {
             count(list);
         } else if (Uninterruptibles.tryAcquireUninterruptibly(large, LONGEST_WAIT)) {
@@ -89,11 +119,6 @@ public final class CensusTaker {
         } else {
             throw new UnavailableException("The node is reading the manifests of other large tables");
         }
-        long stamp = landed.receipt().stamp();
-        boolean whole = lost == null;
-        Census census =
-                new Census(id, snapshotId, stamp, table.lastSerial(), childless, table.nowMillis(), whole, parts);
-        store(List.of(census.listing(lineage, table.nowMillis())));
     }
 
     /** A list or manifest that was missing or damaged. */
