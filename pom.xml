@@ -16,6 +16,7 @@
     <module>catalog</module>
     <module>server</module>
     <module>client</module>
+    <module>upkeep</module>
     <module>blob</module>
     <module>cli</module>
     <module>harness</module>
@@ -67,6 +68,11 @@
       <dependency>
         <groupId>io.waybill</groupId>
         <artifactId>waybill-client</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.waybill</groupId>
+        <artifactId>waybill-upkeep</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -282,6 +282,142 @@ paths:
         '429': { description: The node is already making two dry runs. }
         5XX: { $ref: '#/components/responses/Unknown' }
 
+  /v1/namespaces/{namespace}/tables/{table}/upkeep:
+    parameters:
+      - $ref: '#/components/parameters/Namespace'
+      - $ref: '#/components/parameters/Table'
+    get:
+      operationId: showUpkeep
+      summary: What upkeep is doing with a table, and its last run
+      responses:
+        '200':
+          description: Its state.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  enabled: { type: boolean, description: Whether it asks for upkeep. }
+                  running: { type: object, properties: { worker: { type: string }, progress: { type: string } } }
+                  last-run:
+                    type: object
+                    properties:
+                      at-ms: { type: integer, format: int64 }
+                      worker: { type: string }
+                      outcome: { type: string }
+                      detail: { type: string }
+                  pauses:
+                    type: array
+                    items: { type: object, properties: { id: { type: string }, principal: { type: string }, ends-at-ms: { type: integer, format: int64 } } }
+        '404': { $ref: '#/components/responses/Refused' }
+        '422': { description: 'A node still runs 0.5.0, or the cluster is a drill.' }
+        5XX: { $ref: '#/components/responses/Unknown' }
+
+  /v1/namespaces/{namespace}/tables/{table}/upkeep/pause:
+    parameters:
+      - $ref: '#/components/parameters/Namespace'
+      - $ref: '#/components/parameters/Table'
+    post:
+      operationId: pauseUpkeep
+      summary: Keep upkeep from committing to a table, or end such a pause
+      description: It answers once a commit that upkeep has begun is over. A pause replaces an earlier one with its id.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [id, duration-ms]
+              properties:
+                id: { type: string, minLength: 1, maxLength: 200 }
+                duration-ms: { type: integer, format: int64, minimum: 0, maximum: 86400000, description: 0 ends the pause. }
+      responses:
+        '204': { description: It is in force. }
+        '404': { $ref: '#/components/responses/Refused' }
+        '422': { description: 'A node still runs 0.5.0, or the cluster is a drill.' }
+        5XX: { $ref: '#/components/responses/Unknown' }
+
+  /v1/namespaces/{namespace}/tables/{table}/upkeep/erasure:
+    parameters:
+      - $ref: '#/components/parameters/Namespace'
+      - $ref: '#/components/parameters/Table'
+    post:
+      operationId: eraseRows
+      summary: Have upkeep rewrite every file that holds a row which has been deleted by now
+      responses:
+        '204': { description: It takes the place of any earlier one. }
+        '400': { description: The table does not ask for upkeep. }
+        '404': { $ref: '#/components/responses/Refused' }
+        '422': { description: 'A node still runs 0.5.0, or the cluster is a drill.' }
+        5XX: { $ref: '#/components/responses/Unknown' }
+
+  /v1/namespaces/{namespace}/tables/{table}/upkeep/lease:
+    parameters:
+      - $ref: '#/components/parameters/Namespace'
+      - $ref: '#/components/parameters/Table'
+    post:
+      operationId: leaseUpkeep
+      summary: For `waybill upkeep`. Takes a table for 15 s, and perhaps asks for the turn to commit
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [worker]
+              properties:
+                worker: { type: string, minLength: 1, maxLength: 200 }
+                progress: { type: string }
+                turn: { type: object, description: Says that it could commit at once., properties: { moves-settled: { type: boolean } } }
+      responses:
+        '200':
+          description: Only `held` is given if another worker has the table, or it does not ask for upkeep.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  held: { type: boolean }
+                  waits-for: { type: string, enum: [none, pause, statement, spacing], description: 'With `none`, a worker that asked has its turn.' }
+                  spacing-ms: { type: integer, format: int64, description: The least time until the next turn. }
+                  may-move-settled: { type: boolean, description: Whether a round may take files that have been compacted before. }
+                  erase-through: { type: integer, format: int64, description: The sequence number of an erasure that waits for upkeep. }
+        '404': { $ref: '#/components/responses/Refused' }
+        '422': { description: 'A node still runs 0.5.0, or the cluster is a drill.' }
+        5XX: { $ref: '#/components/responses/Unknown' }
+
+  /v1/namespaces/{namespace}/tables/{table}/upkeep/release:
+    parameters:
+      - $ref: '#/components/parameters/Namespace'
+      - $ref: '#/components/parameters/Table'
+    post:
+      operationId: releaseUpkeep
+      summary: For `waybill upkeep`. Ends a lease, and records the run
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [worker]
+              properties:
+                worker: { type: string, minLength: 1, maxLength: 200 }
+                run:
+                  type: object
+                  required: [outcome]
+                  properties:
+                    outcome: { type: string }
+                    detail: { type: string }
+                    erased:
+                      type: object
+                      description: That a snapshot has no file with a row that was deleted by a sequence number.
+                      properties: { through: { type: integer, format: int64 }, snapshot-id: { type: integer, format: int64 } }
+      responses:
+        '204': { description: The lease has ended. }
+        '404': { $ref: '#/components/responses/Refused' }
+        '422': { description: 'A node still runs 0.5.0, or the cluster is a drill.' }
+        5XX: { $ref: '#/components/responses/Unknown' }
+
   /v1/namespaces/{namespace}/tables/{table}/accept:
     parameters:
       - $ref: '#/components/parameters/Namespace'
@@ -455,6 +591,10 @@ paths:
           description: Lists only the tables that have one of these. The totals stay the same.
           explode: false
           schema: { type: array, items: { $ref: '#/components/schemas/Finding' } }
+        - name: upkeep
+          in: query
+          description: Lists instead all tables that ask for upkeep, or those for which it has work.
+          schema: { type: string, enum: [all, due] }
         - { name: limit, in: query, schema: { type: integer, minimum: 0, maximum: 1000, default: 100 } }
         - { name: offset, in: query, schema: { type: integer, minimum: 0, default: 0 } }
       responses:

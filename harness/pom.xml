@@ -10,10 +10,6 @@
   <artifactId>waybill-harness</artifactId>
   <description>The demo, the load generator, fault injection and tests on real processes.</description>
 
-  <properties>
-    <hadoop.version>3.4.3</hadoop.version>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>io.waybill</groupId>
@@ -36,27 +32,10 @@
       <artifactId>iceberg-parquet</artifactId>
     </dependency>
     <dependency>
-      <groupId>org.apache.hadoop</groupId>
-      <artifactId>hadoop-client-api</artifactId>
-      <version>${hadoop.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>org.apache.hadoop</groupId>
-      <artifactId>hadoop-client-runtime</artifactId>
-      <version>${hadoop.version}</version>
-      <scope>runtime</scope>
-    </dependency>
-    <dependency>
       <groupId>io.waybill</groupId>
       <artifactId>waybill-catalog</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>org.apache.iceberg</groupId>
-      <artifactId>iceberg-orc</artifactId>
-      <version>${iceberg.version}</version>
       <scope>test</scope>
     </dependency>
     <!-- TestQueueTest runs the queue, whichever way it was started itself. -->

@@ -43,6 +43,21 @@
     <dependencySet>
       <outputDirectory>lib</outputDirectory>
       <outputFileNameMapping>${artifact.groupId}.${artifact.artifactId}-${artifact.version}${dashClassifier?}.jar</outputFileNameMapping>
+      <excludes>
+        <exclude>org.apache.hadoop:*</exclude>
+        <exclude>org.apache.orc:*</exclude>
+        <exclude>org.apache.parquet:*</exclude>
+      </excludes>
+    </dependencySet>
+    <!-- Nodes read no data file, so these stay off their class path. -->
+    <dependencySet>
+      <outputDirectory>lib/upkeep</outputDirectory>
+      <outputFileNameMapping>${artifact.groupId}.${artifact.artifactId}-${artifact.version}${dashClassifier?}.jar</outputFileNameMapping>
+      <includes>
+        <include>org.apache.hadoop:*</include>
+        <include>org.apache.orc:*</include>
+        <include>org.apache.parquet:*</include>
+      </includes>
     </dependencySet>
   </dependencySets>
 </assembly>

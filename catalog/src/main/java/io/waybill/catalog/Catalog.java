@@ -38,8 +38,11 @@ import io.waybill.catalog.turns.Turns;
 import io.waybill.catalog.upkeep.Chore;
 import io.waybill.catalog.upkeep.Collector;
 import io.waybill.catalog.upkeep.Janitor;
+import io.waybill.catalog.upkeep.Leases;
 import io.waybill.catalog.upkeep.TableChecks;
+import io.waybill.catalog.upkeep.UpkeepRequests;
 import io.waybill.catalog.views.Views;
+import io.waybill.ledger.FormatLevel;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.RememberingLedger;
 import io.waybill.ledger.Rows;
@@ -113,6 +116,8 @@ public final class Catalog {
     private final Views views;
     private final HistoryReads history;
     private final Janitor janitor;
+    private final Leases leases;
+    private final UpkeepRequests upkeep;
     private final WorkingMemory memory;
 
     /** @param toOwner serves a request at the owner of its {@linkplain #routeOf route} */
@@ -138,6 +143,8 @@ public final class Catalog {
         this.reads = new TableReads(ledger, pipeline, turns, warehouse, checks);
         this.history = new HistoryReads(ledger, checks);
         this.views = new Views(ledger, warehouse, platform.random());
+        this.leases = new Leases(platform);
+        this.upkeep = new UpkeepRequests(ledger, leases, new Waits(platform));
         this.janitor = new Janitor(ledger, pipeline, warehouse, checks, platform, settings);
     }
 
@@ -150,6 +157,8 @@ public final class Catalog {
             return switch (request.operation()) {
                 case LOAD_TABLE, LOAD_CHANGES, COMMIT_TABLE, APPEND, DROP_TABLE, UNREGISTER_TABLE, BORROW ->
                     request.table();
+                case SHOW_UPKEEP, LEASE_UPKEEP, RELEASE_UPKEEP, PAUSE_UPKEEP, ERASE_ROWS ->
+                    FormatLevel.inForce(ledger.rows()).hasUpkeep() ? request.table() : null;
                 case CREATE_TABLE, REGISTER_TABLE ->
                     TableIdentifier.of(
                             request.namespace(), peek(request, "/name").asText());
@@ -259,6 +268,9 @@ public final class Catalog {
     }
 
     private Reply read(Request request) {
+        if (request.operation() == Operation.LOAD_TABLE || request.operation() == Operation.LOAD_CHANGES) {
+            leases.beforeLoad(request);
+        }
         return switch (request.operation()) {
             case LOAD_TABLE -> reads.load(request);
             case LOAD_CHANGES -> reads.changes(request);
@@ -268,6 +280,14 @@ public final class Catalog {
                 new JointLoad(ledger, pipeline, checks, reads)
                         .load(request, Body.parse(request.body()).require());
             case SHOW_COLLECTION -> janitor.report().of(request);
+            case SHOW_UPKEEP -> upkeep.show(request);
+            case LEASE_UPKEEP ->
+                upkeep.lease(request, Body.parse(request.body()).require());
+            case RELEASE_UPKEEP ->
+                upkeep.release(request, Body.parse(request.body()).require());
+            case PAUSE_UPKEEP ->
+                upkeep.pause(request, Body.parse(request.body()).require());
+            case ERASE_ROWS -> upkeep.erase(request);
             case LIST_TABLES -> synced(rows -> Listing.of(rows, request, Names.Kind.TABLE));
             case LIST_VIEWS -> synced(rows -> Listing.of(rows, request, Names.Kind.VIEW));
             case LOAD_VIEW -> synced(rows -> Views.load(rows, request.table()));
@@ -317,6 +337,9 @@ public final class Catalog {
                 (ticket, refusal) -> refuse(
                         request, body, ticket, Drills.bar(request.operation(), ledger) ? Drills.refusal() : refusal));
         Reply reply = Replies.of(request, body.json(), decision, reads, tableId -> mayRead(request, body, tableId));
+        if (reply.status() < 300 && addsSnapshot && !decision.replayed()) {
+            leases.afterCommit(request, body.require());
+        }
         if (reply.status() < 300
                 && (Irrevocable.releasesFiles(request, body.json())
                         || Irrevocable.isDatedAhead(request.caller(), snapshotMillis, ledger.now()))) {

@@ -36,6 +36,11 @@ public enum Operation {
     /** Between nodes only: asks a table's owner for a loan of it. */
     BORROW(false),
     ACCEPT_TABLE(true),
+    SHOW_UPKEEP(false),
+    LEASE_UPKEEP(false),
+    RELEASE_UPKEEP(false),
+    PAUSE_UPKEEP(false),
+    ERASE_ROWS(false),
     SHOW_COLLECTION(false);
 
     private final boolean mutates;

@@ -160,6 +160,23 @@ public final class ClusterPlan {
         return new LocalService(data, List.of(ports().http(number), ports().raft(number)), "/readyz", process);
     }
 
+    /** It takes little memory until a table asks for it. */
+    JavaProcess upkeep() {
+        String uris = IntStream.rangeClosed(1, voterCount())
+                .mapToObj(number -> "http://" + Ports.HOST + ":" + ports().http(number))
+                .collect(joining(","));
+        List<String> options = List.of(
+                "-Xms32m",
+                "-Xmx" + Math.min(heapMegabytes(), 4096) + "m",
+                "-XX:ParallelGCThreads=" + coresEach(),
+                "-XX:CICompilerCount=" + coresEach());
+        List<String> arguments = new ArrayList<>(List.of("upkeep", "--uri", uris));
+        if (!adminSecret().isEmpty()) {
+            arguments.addAll(List.of("--credential", "admin:" + adminSecret()));
+        }
+        return JavaProcess.of(dir.resolve("upkeep"), tethered, options, Main.class, arguments);
+    }
+
     Path dir() {
         return dir;
     }

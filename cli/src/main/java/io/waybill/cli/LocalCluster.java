@@ -31,11 +31,13 @@ import java.util.stream.Stream;
 public final class LocalCluster implements AutoCloseable {
     private final ClusterPlan plan;
     private final LocalService blob;
+    private final JavaProcess upkeep;
     private final List<LocalService> nodes = new CopyOnWriteArrayList<>();
 
     LocalCluster(ClusterPlan plan) {
         this.plan = plan;
         this.blob = plan.blob();
+        this.upkeep = plan.upkeep();
         for (int number = 1; number <= plan.nodeCount(); number++) {
             nodes.add(plan.node(number));
         }
@@ -144,6 +146,11 @@ public final class LocalCluster implements AutoCloseable {
         return blob;
     }
 
+    /** {@code waybill upkeep} for this cluster. It stops with the others, but starts only when it is told to. */
+    public JavaProcess upkeep() {
+        return upkeep;
+    }
+
     /** Waits for a node that says it is the leader. */
     public LocalService leader() {
         return Await.value(Duration.ofMinutes(1), this::findLeader)
@@ -192,6 +199,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /** A planned stop of every process. The data stays. */
     public void stop() {
+        upkeep.kill();
         nodes.parallelStream().forEach(LocalService::stop);
         blob.stop();
     }
@@ -199,6 +207,7 @@ public final class LocalCluster implements AutoCloseable {
     /** Kills every process. The data stays. */
     @Override
     public void close() {
+        upkeep.kill();
         services().forEach(LocalService::kill);
     }
 

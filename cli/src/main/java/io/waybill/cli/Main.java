@@ -11,6 +11,7 @@ import io.waybill.cli.admin.MemberCommands;
 import io.waybill.cli.admin.PrincipalCommands;
 import io.waybill.cli.admin.PropertiesCommand;
 import io.waybill.cli.admin.TableCommands;
+import io.waybill.cli.admin.UpkeepCommands;
 import io.waybill.server.ConfigException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -36,6 +37,7 @@ import picocli.CommandLine.ScopeType;
             ClusterCommands.class,
             MemberCommands.class,
             TableCommands.class,
+            UpkeepCommands.class,
             PropertiesCommand.class,
             EventsCommand.class,
             KeyCommand.class,

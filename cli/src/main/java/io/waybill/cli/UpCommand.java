@@ -42,6 +42,7 @@ final class UpCommand implements Callable<Integer> {
         if (restore) {
             cluster.restore(out::println).toText().lines().map(Terminal::safe).forEach(out::println);
         }
+        cluster.upkeep().start();
         List<LocalService> members =
                 cluster.nodes().stream().filter(LocalService::isRunning).toList();
         for (LocalService node : members) {

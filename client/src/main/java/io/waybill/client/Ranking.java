@@ -21,11 +21,12 @@ final class Ranking {
     private Ranking() {}
 
     static List<TableIdentifier> read(Sender sender, Set<Finding> findings, Namespace namespace) {
-        String path = "v1/table-health?namespace=%s&finding=%s&limit=%s&offset="
-                .formatted(
-                        RESTUtil.encodeString(String.join("\u001f", namespace.levels())),
-                        findings.stream().map(Finding::label).collect(joining(",")),
-                        PAGE);
+        return read(sender, "finding=" + findings.stream().map(Finding::label).collect(joining(",")), namespace);
+    }
+
+    static List<TableIdentifier> read(Sender sender, String filter, Namespace namespace) {
+        String path = "v1/table-health?namespace=%s&%s&limit=%s&offset="
+                .formatted(RESTUtil.encodeString(String.join("\u001f", namespace.levels())), filter, PAGE);
         // A table can move from one page to the next between two requests.
         Set<TableIdentifier> tables = new LinkedHashSet<>();
         for (int offset = 0; ; offset += PAGE) {

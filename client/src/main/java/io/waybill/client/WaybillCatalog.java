@@ -101,6 +101,16 @@ public final class WaybillCatalog extends RESTCatalog {
         return findings.isEmpty() ? List.of() : Ranking.read(wiring.sender(), findings, namespace);
     }
 
+    /** The tables in or below a namespace that ask for upkeep and have work for it, worst first. */
+    public List<TableIdentifier> tablesDueForUpkeep(Namespace namespace) {
+        return Ranking.read(wiring.sender(), "upkeep=due", namespace);
+    }
+
+    /** For pausing a table's upkeep, or doing it. It sends nothing yet. */
+    public TableUpkeep upkeep(TableIdentifier name) {
+        return new TableUpkeep(wiring.sender(), wiring.paths(), name);
+    }
+
     /** Changes several tables, all or none, under a commit's key. */
     public void commitTransaction(Commit commit, List<TableCommit> changes) {
         commitAll(commit, changes);

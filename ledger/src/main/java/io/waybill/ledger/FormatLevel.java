@@ -51,6 +51,11 @@ public enum FormatLevel {
         return isAtLeast(V4);
     }
 
+    /** A node of 0.5.0 could not read a forwarded request about a table's upkeep. */
+    public boolean hasUpkeep() {
+        return isAtLeast(V4);
+    }
+
     /** A node of 0.5.0 could not read a forwarded request that bars its sender from loosening a table's protection. */
     public boolean holdsWritersToProtection() {
         return isAtLeast(V4);

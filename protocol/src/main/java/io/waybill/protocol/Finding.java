@@ -2,6 +2,7 @@ package io.waybill.protocol;
 
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /** What the catalog can find wrong with a table. The compaction job counts by the same rules, so that its work ends a finding. */
@@ -17,6 +18,8 @@ public enum Finding {
     OUTSIDE_WAREHOUSE(
             "Add the location to the nodes' warehouse setting, or register a copy with other paths in the table's place"),
     UNKNOWN("Run the compaction job, which counts the files itself");
+
+    public static final Set<Finding> CURED_BY_COMPACTION = Set.of(SMALL_FILES, DELETE_FILES, MANIFESTS, UNKNOWN);
 
     /** A table property: the {@link #surplusFiles} that the compaction job could not merge, as in many small partitions. */
     public static final String SMALL_FILES_LEFT = "waybill.compaction.small-files-left";

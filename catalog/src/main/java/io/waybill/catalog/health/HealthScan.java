@@ -6,6 +6,7 @@ import io.waybill.catalog.names.Inherited;
 import io.waybill.catalog.names.Names;
 import io.waybill.catalog.names.Namespaces;
 import io.waybill.catalog.names.Uuids;
+import io.waybill.catalog.upkeep.UpkeepRow;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Rows;
 import io.waybill.tables.files.Parallel;
@@ -160,6 +161,10 @@ public final class HealthScan {
             counts = TableCounts.read(rows, table.id, head, TableHealth.PROPERTIES, warehouses);
             known.put(table.name, counts);
         }
-        return TableHealth.of(table.name, counts, table.inherited);
+        return TableHealth.of(
+                table.name,
+                counts,
+                table.inherited,
+                () -> UpkeepRow.read(rows, table.id).isErasing());
     }
 }

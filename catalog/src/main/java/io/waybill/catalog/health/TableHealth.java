@@ -21,6 +21,7 @@ import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +33,19 @@ import org.jspecify.annotations.Nullable;
  * @param score the highest of those, or 0
  */
 public record TableHealth(
-        TableIdentifier name, TableCounts counts, boolean isManaged, Map<Finding, Double> findings, double score) {
+        TableIdentifier name,
+        TableCounts counts,
+        boolean isManaged,
+        Upkeep upkeep,
+        Map<Finding, Double> findings,
+        double score) {
+    /** Whether a table asks for upkeep, and whether that has anything to do. */
+    public enum Upkeep {
+        OFF,
+        IDLE,
+        DUE
+    }
+
     /** A table that is about to be closed to stock clients comes before any that is only slow. */
     static final Comparator<TableHealth> WORST_FIRST = Comparator.comparing(
                     (TableHealth table) -> table.findings.containsKey(Finding.METADATA_LIMIT))
@@ -57,7 +70,8 @@ public record TableHealth(
     /** A table that grows steadily then has three times as long left as it has taken. */
     private static final double LIMIT_THRESHOLD = 0.25;
 
-    static TableHealth of(TableIdentifier name, TableCounts counts, Inherited inherited) {
+    /** @param isErasing is asked only if the table has upkeep */
+    static TableHealth of(TableIdentifier name, TableCounts counts, Inherited inherited, BooleanSupplier isErasing) {
         Function<String, @Nullable String> properties = it -> inherited.get(counts.properties(), it);
         long shown = counts.shownUnder(WindowRule.of(properties));
         boolean isManaged = Boolean.parseBoolean(properties.apply(Managed.PROPERTY));
@@ -76,8 +90,13 @@ public record TableHealth(
             scores.put(Finding.OUTSIDE_WAREHOUSE, 1.0);
         }
         scores.values().removeIf(score -> score < 1);
+        Upkeep upkeep = !Boolean.parseBoolean(properties.apply(Profile.UPKEEP))
+                ? Upkeep.OFF
+                : !Collections.disjoint(scores.keySet(), Finding.CURED_BY_COMPACTION) || isErasing.getAsBoolean()
+                        ? Upkeep.DUE
+                        : Upkeep.IDLE;
         return new TableHealth(
-                name, counts, isManaged, scores, scores.isEmpty() ? 0 : Collections.max(scores.values()));
+                name, counts, isManaged, upkeep, scores, scores.isEmpty() ? 0 : Collections.max(scores.values()));
     }
 
     /** The facts behind one of its findings, in words. */

@@ -21,8 +21,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class CompactionJob {
     private static final Logger LOG = LoggerFactory.getLogger(CompactionJob.class);
-    private static final Set<Finding> CURABLE =
-            Set.of(Finding.SMALL_FILES, Finding.DELETE_FILES, Finding.MANIFESTS, Finding.UNKNOWN);
 
     private final Options options;
     private final Spark spark;
@@ -76,7 +74,7 @@ public final class CompactionJob {
     }
 
     private void pass() throws InterruptedException {
-        List<TableIdentifier> tables = catalog.tablesWith(CURABLE, options.namespace());
+        List<TableIdentifier> tables = catalog.tablesWith(Finding.CURED_BY_COMPACTION, options.namespace());
         System.out.printf("Tables to compact: %d.%n", tables.size());
         for (TableIdentifier table : tables) {
             if (budget.isSpent()) {

@@ -7,6 +7,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
+import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.PartitionSpec;
@@ -23,7 +25,8 @@ import org.apache.iceberg.util.PartitionMap;
  * @param dangling the delete files that apply to no data file
  * @param dataFilesSaved how many fewer the table would have afterwards, and likewise {@code deleteFilesSaved}
  */
-record Plan(List<List<FileScanTask>> groups, List<DeleteFile> dangling, long dataFilesSaved, long deleteFilesSaved) {
+public record Plan(
+        List<List<FileScanTask>> groups, List<DeleteFile> dangling, long dataFilesSaved, long deleteFilesSaved) {
     /** Iceberg's default. */
     static final int MIN_FILES_TO_MERGE = 5;
 
@@ -34,17 +37,31 @@ record Plan(List<List<FileScanTask>> groups, List<DeleteFile> dangling, long dat
     private static final double TINY_SHARE = 1.0 / 64;
 
     /**
-     * @param deletes all of the snapshot's delete files
-     * @param newestSequence data files with a later sequence number join no group yet, though they count as saved
+     * @param groupFiles the most files of a group, and likewise {@code groupBytes}
+     * @param mayMove other files join no group yet, though they count as saved
+     * @param eraseThrough files with a sequence number up to this one shed every deleted row. It is -1 for none
      */
+    public record Rules(
+            long targetBytes, int groupFiles, long groupBytes, Predicate<FileScanTask> mayMove, long eraseThrough) {
+        /** It goes by the data file, since a later deletion vector takes over the rows of an earlier one. */
+        boolean erases(FileScanTask task) {
+            return !task.deletes().isEmpty() && sequenceOf(task.file()) <= eraseThrough;
+        }
+
+        /** An equality delete holds the keys of its rows. */
+        boolean erases(DeleteFile dangling) {
+            return sequenceOf(dangling) <= eraseThrough;
+        }
+
+        private boolean sheds(FileScanTask task) {
+            return hasManyDeletes(task) || erases(task);
+        }
+    }
+
+    /** @param deletes those that apply to these files or to none */
     static Plan of(
-            List<FileScanTask> files,
-            Collection<DeleteFile> deletes,
-            Map<Integer, PartitionSpec> specs,
-            long newestSequence,
-            long targetBytes,
-            int maxGroupFiles,
-            long maxGroupBytes) {
+            List<FileScanTask> files, Collection<DeleteFile> deletes, Map<Integer, PartitionSpec> specs, Rules rules) {
+        long targetBytes = rules.targetBytes;
         if (files.isEmpty()) {
             return new Plan(List.of(), List.of(), 0, 0);
         }
@@ -56,38 +73,43 @@ record Plan(List<List<FileScanTask>> groups, List<DeleteFile> dangling, long dat
                     .add(task);
             task.deletes().forEach(dangling::remove);
         }
-        var packer =
-                new BinPacking.ListPacker<FileScanTask>(Math.min(targetBytes, maxGroupBytes), 1, false, maxGroupFiles);
+        var packer = new BinPacking.ListPacker<FileScanTask>(
+                Math.min(targetBytes, rules.groupBytes), 1, false, rules.groupFiles);
         List<List<FileScanTask>> groups = new ArrayList<>();
         DeleteFileSet staying = DeleteFileSet.create();
         long saved = 0;
         for (List<FileScanTask> partition : partitions.values()) {
             partition.sort(Comparator.comparingLong(FileScanTask::length));
-            int mergeable = mergeable(partition, targetBytes);
+            int mergeable = mergeable(partition, rules);
             saved += mergeable == 0 ? 0 : mergeable - 1 - bytesOf(partition.subList(0, mergeable)) / targetBytes;
             partition.stream()
                     .skip(mergeable)
-                    .filter(task -> !hasManyDeletes(task))
+                    .filter(task -> !rules.sheds(task))
                     .forEach(task -> staying.addAll(task.deletes()));
-            // Writers change mostly the newest files, and one such change spoils its whole group.
-            partition.removeIf(task -> sequenceOf(task) > newestSequence);
-            List<FileScanTask> chosen = new ArrayList<>(partition.subList(0, mergeable(partition, targetBytes)));
-            partition.stream().skip(chosen.size()).filter(Plan::hasManyDeletes).forEach(chosen::add);
-            chosen.sort(Comparator.comparingLong(Plan::sequenceOf));
+            partition.removeIf(rules.mayMove.negate());
+            List<FileScanTask> chosen = new ArrayList<>(partition.subList(0, mergeable(partition, rules)));
+            partition.stream().skip(chosen.size()).filter(rules::sheds).forEach(chosen::add);
+            chosen.sort(Comparator.comparingLong(task -> sequenceOf(task.file())));
             groups.addAll(packer.pack(chosen, FileScanTask::length));
         }
-        groups.removeIf(group -> group.size() == 1 && !hasManyDeletes(group.get(0)));
+        groups.removeIf(group -> group.size() == 1 && !rules.sheds(group.get(0)));
         if (groups.isEmpty() && !dangling.isEmpty()) {
             // Dangling deletes can go only together with a data file, for the reason that Round gives.
             files.stream()
+                    .filter(rules.mayMove)
                     .min(Comparator.comparingLong(FileScanTask::length))
                     .ifPresent(smallest -> groups.add(List.of(smallest)));
         }
         return new Plan(groups, List.copyOf(dangling), saved, (long) deletes.size() - staying.size());
     }
 
-    private static long sequenceOf(FileScanTask task) {
-        return Objects.requireNonNullElse(task.file().dataSequenceNumber(), 0L);
+    public static long sequenceOf(ContentFile<?> file) {
+        return Objects.requireNonNullElse(file.dataSequenceNumber(), 0L);
+    }
+
+    /** With Iceberg's 75%, files of one row group each could be copied for ever without becoming fewer. */
+    public static boolean isSmall(long bytes, long targetBytes) {
+        return bytes < targetBytes / 2;
     }
 
     static long bytesOf(List<FileScanTask> files) {
@@ -100,12 +122,12 @@ record Plan(List<List<FileScanTask>> groups, List<DeleteFile> dangling, long dat
     }
 
     /** How many of the smallest files to merge: up to the last that is tiny, or at most twice the sum of those before it. */
-    private static int mergeable(List<FileScanTask> smallestFirst, long targetBytes) {
+    private static int mergeable(List<FileScanTask> smallestFirst, Rules rules) {
         int count = 0;
         long sum = 0;
         for (int i = 0; i < smallestFirst.size(); i++) {
             long length = smallestFirst.get(i).length();
-            if (length < targetBytes / 2 && (length <= 2 * sum || length < TINY_SHARE * targetBytes)) {
+            if (isSmall(length, rules.targetBytes) && (length <= 2 * sum || length < TINY_SHARE * rules.targetBytes)) {
                 count = i + 1;
             }
             sum += length;

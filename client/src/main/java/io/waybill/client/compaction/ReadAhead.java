@@ -18,12 +18,12 @@ import org.apache.iceberg.io.SeekableInputStream;
 import org.apache.iceberg.util.ThreadPools;
 
 /**
- * Storage that fetches a Spark task's next small files while the task reads one. Iceberg's reader names all of a task's
+ * Storage that fetches a task's next small files while the task reads one. Like upkeep, Spark's reader names all of a task's
  * files on the task's thread, and then opens them one by one in that order, so it would wait for storage at each.
  *
  * <p>It changes no answer. A file that cannot be fetched, or that has another length than stated, is opened as usual.
  */
-final class ReadAhead implements FileIO {
+public final class ReadAhead implements FileIO {
     static final int FILES_AHEAD = 16;
     static final int MAX_FILE_BYTES = 512 << 10;
 
@@ -39,7 +39,7 @@ final class ReadAhead implements FileIO {
 
     private final FileIO storage;
 
-    ReadAhead(FileIO storage) {
+    public ReadAhead(FileIO storage) {
         this.storage = storage;
     }
 

@@ -17,8 +17,6 @@ import org.apache.iceberg.TableScan;
 import org.apache.iceberg.actions.ActionsProvider;
 import org.apache.iceberg.actions.RewriteDataFiles;
 import org.apache.iceberg.actions.SizeBasedFileRewritePlanner;
-import org.apache.iceberg.exceptions.CommitFailedException;
-import org.apache.iceberg.exceptions.ValidationException;
 import org.apache.iceberg.io.CloseableIterable;
 
 /**
@@ -49,20 +47,6 @@ final class Round {
     /** Spark ships only a table that shows its operations. */
     interface ShippableTable extends Table, HasTableOperations {}
 
-    /** @param conflicts commits that did not land because another had changed their files */
-    record Result(int dataFilesRemoved, int dataFilesAdded, int deleteFilesRemoved, long bytes, int conflicts) {
-        static final Result NONE = new Result(0, 0, 0, 0, 0);
-
-        Result plus(Result other) {
-            return new Result(
-                    dataFilesRemoved + other.dataFilesRemoved,
-                    dataFilesAdded + other.dataFilesAdded,
-                    deleteFilesRemoved + other.deleteFilesRemoved,
-                    bytes + other.bytes,
-                    conflicts + other.conflicts);
-        }
-    }
-
     /**
      * @param planned an object of the table that stays at the planned snapshot, so that no history is ever loaded
      * @param target another object of it, which commits
@@ -74,10 +58,10 @@ final class Round {
         this.dangling = dangling.subList(0, Math.min(dangling.size(), MAX_DANGLING));
     }
 
-    Result run(ActionsProvider actions, List<List<FileScanTask>> groups, int parallelism) {
+    Tally run(ActionsProvider actions, List<List<FileScanTask>> groups, int parallelism) {
         return groups.stream().collect(groupingBy(group -> group.get(0).file().specId())).entrySet().stream()
                 .map(it -> run(actions, outputSpec(it.getKey()), it.getValue(), parallelism))
-                .reduce(Result.NONE, Result::plus);
+                .reduce(Tally.NONE, Tally::plus);
     }
 
     /** Nothing can be written in a spec whose column has been dropped. */
@@ -88,7 +72,7 @@ final class Round {
                 : planned.spec();
     }
 
-    private Result run(ActionsProvider actions, PartitionSpec spec, List<List<FileScanTask>> groups, int parallelism) {
+    private Tally run(ActionsProvider actions, PartitionSpec spec, List<List<FileScanTask>> groups, int parallelism) {
         failures.clear();
         danglingRemoved = 0;
         RewriteDataFiles.Result done = actions.rewriteDataFiles(
@@ -98,7 +82,7 @@ final class Round {
                 .execute();
         // With partial progress the action only logs what fails.
         for (RuntimeException failure : failures) {
-            if (!isConflict(failure)) {
+            if (!Survey.isConflict(failure)) {
                 throw failure;
             }
         }
@@ -106,16 +90,13 @@ final class Round {
             throw new IllegalStateException(
                     "Spark failed to rewrite " + done.failedDataFilesCount() + " files, and its log says why");
         }
-        return new Result(
+        return new Tally(
                 done.rewrittenDataFilesCount(),
                 done.addedDataFilesCount(),
                 done.removedDeleteFilesCount() + danglingRemoved,
                 done.rewrittenBytesCount(),
+                0,
                 failures.size());
-    }
-
-    static boolean isConflict(RuntimeException failure) {
-        return failure instanceof ValidationException || failure instanceof CommitFailedException;
     }
 
     /** With these the action takes every file that it is shown, and groups them about as the plan did. */

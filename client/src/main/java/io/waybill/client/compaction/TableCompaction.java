@@ -1,31 +1,17 @@
 package io.waybill.client.compaction;
 
-import static io.waybill.protocol.Finding.number;
-import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.toSet;
-import static org.apache.iceberg.SnapshotSummary.TOTAL_DATA_FILES_PROP;
-import static org.apache.iceberg.SnapshotSummary.TOTAL_DELETE_FILES_PROP;
-import static org.apache.iceberg.SnapshotSummary.TOTAL_FILE_SIZE_PROP;
-
-import io.waybill.protocol.Finding;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import org.apache.iceberg.DeleteFile;
+import java.util.stream.StreamSupport;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.ManifestFile;
-import org.apache.iceberg.ManifestFiles;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
-import org.apache.iceberg.TableProperties;
-import org.apache.iceberg.UpdateProperties;
-import org.apache.iceberg.io.CloseableIterable;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,8 +27,7 @@ final class TableCompaction {
     private final Supplier<Table> loader;
     private final Spark spark;
     private final Budget budget;
-    private Round.Result total = Round.Result.NONE;
-    private int manifestsRewritten;
+    private Tally total = Tally.NONE;
     private RoundSize size = RoundSize.FIRST;
 
     /** @param loader gives a new object of the table at each call */
@@ -56,15 +41,7 @@ final class TableCompaction {
     String run() throws IOException, InterruptedException {
         String ending = rewriteFiles();
         rewriteManifests(loader.get());
-        return "%s; %d data files into %d, %d bytes, %d delete files removed, %d manifests rewritten, %d conflicts"
-                .formatted(
-                        ending,
-                        total.dataFilesRemoved(),
-                        total.dataFilesAdded(),
-                        total.bytes(),
-                        total.deleteFilesRemoved(),
-                        manifestsRewritten,
-                        total.conflicts());
+        return ending + "; " + total;
     }
 
     /** Returns why it stopped. */
@@ -79,23 +56,28 @@ final class TableCompaction {
             if (snapshot == null) {
                 return "done";
             }
-            Plan plan = plan(table, snapshot, settled);
+            long target = Survey.targetBytes(table);
+            // Writers change mostly the newest files, and one such change spoils its whole group.
+            Plan.Rules rules = new Plan.Rules(
+                    target, size.groupFiles(), budget.bytes(), task -> Plan.sequenceOf(task.file()) <= settled, -1);
+            Survey survey = Survey.of(table, snapshot, rules, Integer.MAX_VALUE);
+            Plan plan = survey.plan();
             previous = snapshot;
             long planningNanos = System.nanoTime() - start;
             // The files that it first found, and as many again for its own outputs. The rest came later, and can wait.
             quota = quota > 0
                     ? quota
                     : 2 * plan.groups().stream().mapToLong(List::size).sum();
-            boolean allIsTooNew = plan.groups().isEmpty() && budget.bytes() >= targetBytes(table);
+            boolean allIsTooNew = plan.groups().isEmpty() && budget.bytes() >= target;
             if (!plan.isWorthwhile() || allIsTooNew || total.dataFilesRemoved() > quota) {
-                recordWhatIsLeft(table, snapshot, plan);
+                survey.recordWhatIsLeft();
                 return "done";
             }
             List<List<FileScanTask>> groups = affordable(plan);
             if (groups.isEmpty()) {
                 return "over budget";
             }
-            Round.Result round = new Round(table, snapshot.snapshotId(), loader.get(), plan.dangling())
+            Tally round = new Round(table, snapshot.snapshotId(), loader.get(), plan.dangling())
                     .run(spark.actions(), groups, spark.parallelism());
             total = total.plus(round);
             lostRounds = round.dataFilesRemoved() == 0 ? lostRounds + 1 : 0;
@@ -115,22 +97,6 @@ final class TableCompaction {
         return snapshot.sequenceNumber();
     }
 
-    private Plan plan(Table table, Snapshot snapshot, long newestSequence) throws IOException {
-        List<FileScanTask> files = new ArrayList<>();
-        try (CloseableIterable<FileScanTask> tasks =
-                table.newScan().useSnapshot(snapshot.snapshotId()).planFiles()) {
-            tasks.forEach(files::add);
-        }
-        List<DeleteFile> deletes = new ArrayList<>();
-        for (ManifestFile manifest : snapshot.deleteManifests(table.io())) {
-            try (var live = ManifestFiles.readDeleteManifest(manifest, table.io(), table.specs())) {
-                live.forEach(file -> deletes.add(file.copyWithoutStats()));
-            }
-        }
-        return Plan.of(
-                files, deletes, table.specs(), newestSequence, targetBytes(table), size.groupFiles(), budget.bytes());
-    }
-
     /** They are drawn at random, so that neither a contested partition nor a second job holds up the rest. */
     private List<List<FileScanTask>> affordable(Plan plan) {
         List<List<FileScanTask>> groups = new ArrayList<>(plan.groups());
@@ -145,70 +111,29 @@ final class TableCompaction {
         return taken;
     }
 
-    /** A summary does not count partitions, so the catalog cannot tell by itself which files no compaction would merge. */
-    private static void recordWhatIsLeft(Table table, Snapshot snapshot, Plan plan) {
-        Map<String, String> summary = snapshot.summary();
-        long surplus = Finding.surplusFiles(
-                number(summary, TOTAL_DATA_FILES_PROP, 0),
-                number(summary, TOTAL_FILE_SIZE_PROP, 0),
-                targetBytes(table));
-        Map<String, Long> left = new HashMap<>();
-        left.put(Finding.SMALL_FILES_LEFT, surplus - plan.dataFilesSaved());
-        left.put(Finding.DELETE_FILES_LEFT, number(summary, TOTAL_DELETE_FILES_PROP, 0) - plan.deleteFilesSaved());
-        left.entrySet()
-                .removeIf(it -> Math.abs(it.getValue() - number(table.properties(), it.getKey(), 0))
-                        < Finding.FILES_THRESHOLD / 4);
-        if (!left.isEmpty()) {
-            UpdateProperties update = table.updateProperties();
-            left.forEach((name, count) -> update.set(name, count.toString()));
-            update.commit();
-        }
-    }
-
     private void rewriteManifests(Table table) {
-        Snapshot snapshot = table.currentSnapshot();
-        List<ManifestFile> all = snapshot == null ? List.of() : snapshot.allManifests(table.io());
-        if (all.size() < Finding.MANIFESTS_THRESHOLD) {
-            return;
-        }
-        long target = number(
-                table.properties(),
-                TableProperties.MANIFEST_TARGET_SIZE_BYTES,
-                TableProperties.MANIFEST_TARGET_SIZE_BYTES_DEFAULT);
-        all.stream()
-                .filter(manifest -> manifest.length() < target / 4)
-                .collect(groupingBy(ManifestFile::partitionSpecId, toSet()))
-                .forEach((specId, small) -> {
-                    if (small.size() >= Plan.MIN_FILES_TO_MERGE
-                            && budget.trySpend(small.stream()
-                                    .mapToLong(ManifestFile::length)
-                                    .sum())) {
-                        rewriteManifests(table, specId, small);
-                    }
-                });
+        Survey.smallManifests(table).forEach((specId, small) -> {
+            if (budget.trySpend(small.stream().mapToLong(ManifestFile::length).sum())) {
+                total = total.plus(rewriteManifests(table, specId, small));
+            }
+        });
     }
 
-    private void rewriteManifests(Table table, int specId, Set<ManifestFile> manifests) {
+    private Tally rewriteManifests(Table table, int specId, Set<ManifestFile> manifests) {
         try {
-            spark.actions()
+            var done = spark.actions()
                     .rewriteManifests(table)
                     .specId(specId)
                     .rewriteIf(manifests::contains)
-                    .execute()
-                    .rewrittenManifests()
-                    .forEach(manifest -> manifestsRewritten++);
+                    .execute();
+            return Tally.ofManifests(
+                    (int) StreamSupport.stream(done.rewrittenManifests().spliterator(), false)
+                            .count());
         } catch (RuntimeException e) {
-            if (!Round.isConflict(e)) {
+            if (!Survey.isConflict(e)) {
                 throw e;
             }
-            total = total.plus(new Round.Result(0, 0, 0, 0, 1));
+            return Tally.ofConflicts(1);
         }
-    }
-
-    private static long targetBytes(Table table) {
-        return number(
-                table.properties(),
-                TableProperties.WRITE_TARGET_FILE_SIZE_BYTES,
-                TableProperties.WRITE_TARGET_FILE_SIZE_BYTES_DEFAULT);
     }
 }

@@ -72,7 +72,11 @@ class PlanTest {
     void filesThatHaveNotSettledJoinNoGroupButStillCountAsWork() {
         List<FileScanTask> files = aThousandNumberedFiles();
 
-        Plan plan = Plan.of(files, List.of(), Map.of(SPEC.specId(), SPEC), 899, TARGET, 1000, Long.MAX_VALUE);
+        Plan plan = Plan.of(
+                files,
+                List.of(),
+                Map.of(SPEC.specId(), SPEC),
+                new Plan.Rules(TARGET, 1000, Long.MAX_VALUE, task -> Plan.sequenceOf(task.file()) <= 899, -1));
 
         assertThat(plan).isEqualTo(new Plan(List.of(files.subList(0, 900)), List.of(), 999, 0));
     }
@@ -118,7 +122,11 @@ class PlanTest {
     }
 
     private static Plan plan(List<FileScanTask> files, List<DeleteFile> deletes) {
-        return Plan.of(files, deletes, Map.of(SPEC.specId(), SPEC), Long.MAX_VALUE, TARGET, 200, Long.MAX_VALUE);
+        return Plan.of(
+                files,
+                deletes,
+                Map.of(SPEC.specId(), SPEC),
+                new Plan.Rules(TARGET, 200, Long.MAX_VALUE, task -> true, -1));
     }
 
     private static FileScanTask file(long bytes, DeleteFile... deletes) {

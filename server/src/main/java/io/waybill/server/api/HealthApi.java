@@ -89,7 +89,7 @@ public final class HealthApi {
 
     private Reply ranking(Call call) {
         Page page = new Page(call);
-        List<Finding> wanted = findings(call);
+        Predicate<TableHealth> wanted = wanted(call);
         Ranking ranking = rank(page.namespace, call.principal());
 
         ObjectNode body = JsonUtil.mapper()
@@ -99,7 +99,7 @@ public final class HealthApi {
         FINDINGS.forEach((label, finding) -> counts.put(label, ranking.count(finding)));
         ArrayNode rows = body.putArray("ranking");
         ranking.tables().stream()
-                .filter(table -> !Collections.disjoint(table.findings().keySet(), wanted))
+                .filter(wanted)
                 .skip(page.offset)
                 .limit(page.limit)
                 .forEach(table -> render(table, rows.addObject()));
@@ -144,6 +144,16 @@ public final class HealthApi {
 
     private static double rounded(double score) {
         return Math.rint(10 * score) / 10;
+    }
+
+    private static Predicate<TableHealth> wanted(Call call) {
+        List<Finding> findings = findings(call);
+        return switch (call.query().getOrDefault("upkeep", "")) {
+            case "" -> table -> !Collections.disjoint(table.findings().keySet(), findings);
+            case "all" -> table -> table.upkeep() != TableHealth.Upkeep.OFF;
+            case "due" -> table -> table.upkeep() == TableHealth.Upkeep.DUE;
+            default -> throw new Rejection(Problem.BAD_REQUEST, "upkeep is all or due");
+        };
     }
 
     private static List<Finding> findings(Call call) {

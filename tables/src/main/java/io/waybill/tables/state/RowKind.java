@@ -80,6 +80,8 @@ public enum RowKind {
     INTACT_SPEC('I'),
     /** By an area's hash, or with no name for all: that files there may be spelled otherwise than its directories. */
     RESPELLED('N'),
+    /** Its last run of upkeep, its pauses and its last erasure. */
+    UPKEEP('P'),
     /** The id of the principal that created it. */
     CREATOR('O'),
     /** When the table lost its name, if it has. */

@@ -32,7 +32,8 @@ final class PropertyNames {
             "repartition.enabled",
             "shared-location.enabled",
             "unchecked-snapshots.enabled",
-            "upkeep");
+            "upkeep",
+            "upkeep.yield-ms");
 
     /** Each goes on with the name of a principal, or of a client setting. */
     private static final List<String> FAMILIES = named("rebase.no-merges.", "rebase.no-overwrites.", "unchecked.");

@@ -115,6 +115,7 @@ public final class PropertyRules {
                 "waybill.managed.orphan-age-ms", wholeNumber(Duration.ofDays(1).toMillis(), Long.MAX_VALUE));
         rules.put(
                 "waybill.managed.grace-ms", wholeNumber(0, Duration.ofDays(365).toMillis()));
+        rules.put("waybill.upkeep.yield-ms", wholeNumber(0, Duration.ofDays(1).toMillis()));
         rules.put(WindowRule.SIZE, wholeNumber(0, WindowRule.MAX_SIZE));
         rules.put(WindowRule.AGE, wholeNumber(0, WindowRule.MAX_AGE_MILLIS));
         rules.put(TableProperties.DEFAULT_NAME_MAPPING, NameMappingParser::fromJson);

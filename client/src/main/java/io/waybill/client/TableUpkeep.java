@@ -1,0 +1,104 @@
+package io.waybill.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.waybill.client.transport.Answer;
+import io.waybill.client.transport.Call;
+import io.waybill.client.transport.Sender;
+import java.time.Duration;
+import java.util.Locale;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.rest.ErrorHandlers;
+import org.apache.iceberg.rest.ResourcePaths;
+import org.jspecify.annotations.Nullable;
+
+/** One table's upkeep. Applications pause it, and {@code waybill upkeep} takes its lease. Every call needs {@code write}. */
+public final class TableUpkeep {
+    private final Sender sender;
+    private final TableIdentifier table;
+    private final String path;
+
+    /** What keeps the holder of a lease from committing. */
+    public enum Wait {
+        NONE,
+        PAUSE,
+        STATEMENT,
+        SPACING
+    }
+
+    /** What the holder of a lease could commit at once. */
+    public enum Ready {
+        NOTHING,
+        FRESH_FILES,
+        SETTLED_FILES
+    }
+
+    /**
+     * @param spacing how long it is at least until the holder's turn
+     * @param eraseThrough the sequence number by which deleted rows are to leave storage, or -1
+     */
+    public record Lease(Wait waitsFor, Duration spacing, boolean mayMoveSettled, long eraseThrough) {}
+
+    /** That a snapshot has no file with a row that was deleted by a sequence number. */
+    public record Erased(long through, long snapshotId) {}
+
+    public record Run(
+            String outcome, String detail, @Nullable Erased erased) {}
+
+    TableUpkeep(Sender sender, ResourcePaths paths, TableIdentifier table) {
+        this.sender = sender;
+        this.table = table;
+        this.path = paths.table(table) + "/upkeep/";
+    }
+
+    /** Keeps upkeep from committing, from this call's return on. A pause replaces an earlier one with its id. */
+    public void pause(String id, Duration length) {
+        post("pause", object().put("id", id).put("duration-ms", length.toMillis()));
+    }
+
+    public void resume(String id) {
+        pause(id, Duration.ZERO);
+    }
+
+    /**
+     * Takes or renews the lease. A worker that is ready has its turn if the lease waits for nothing.
+     *
+     * @return null if another worker has it, or the table does not ask for upkeep
+     */
+    public @Nullable Lease lease(String worker, String progress, Ready ready) {
+        ObjectNode body = object().put("worker", worker).put("progress", progress);
+        if (ready != Ready.NOTHING) {
+            body.putObject("turn").put("moves-settled", ready == Ready.SETTLED_FILES);
+        }
+        JsonNode answer = post("lease", body).json();
+        return !answer.path("held").asBoolean()
+                ? null
+                : new Lease(
+                        Wait.valueOf(answer.required("waits-for").asText().toUpperCase(Locale.ROOT)),
+                        Duration.ofMillis(answer.required("spacing-ms").asLong()),
+                        answer.required("may-move-settled").asBoolean(),
+                        answer.path("erase-through").asLong(-1));
+    }
+
+    /** @param run becomes the table's last run */
+    public void release(String worker, @Nullable Run run) {
+        ObjectNode body = object().put("worker", worker);
+        if (run != null) {
+            ObjectNode done = body.putObject("run").put("outcome", run.outcome).put("detail", run.detail);
+            if (run.erased != null) {
+                done.putObject("erased").put("through", run.erased.through).put("snapshot-id", run.erased.snapshotId);
+            }
+        }
+        post("release", body);
+    }
+
+    private Answer post(String endpoint, ObjectNode body) {
+        return sender.send(Call.post(path + endpoint, body.toString(), table))
+                .orThrow(ErrorHandlers.tableErrorHandler());
+    }
+
+    private static ObjectNode object() {
+        return JsonNodeFactory.instance.objectNode();
+    }
+}

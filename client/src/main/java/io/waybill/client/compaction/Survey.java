@@ -1,0 +1,126 @@
+package io.waybill.client.compaction;
+
+import static io.waybill.protocol.Finding.number;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toSet;
+import static org.apache.iceberg.SnapshotSummary.TOTAL_DATA_FILES_PROP;
+import static org.apache.iceberg.SnapshotSummary.TOTAL_DELETE_FILES_PROP;
+import static org.apache.iceberg.SnapshotSummary.TOTAL_FILE_SIZE_PROP;
+
+import io.waybill.protocol.Finding;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.ManifestFiles;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.UpdateProperties;
+import org.apache.iceberg.exceptions.CommitFailedException;
+import org.apache.iceberg.exceptions.ValidationException;
+import org.apache.iceberg.io.CloseableIterable;
+import org.apache.iceberg.util.DeleteFileSet;
+
+/**
+ * One look at a snapshot's files, and the {@link Plan} for them. Upkeep and the Spark job both plan here.
+ *
+ * @param isWhole false if the table has more files to consider than were to be held, so that the plan covers only some
+ * @param hasErasedRows whether a file still holds a row or a key that {@link Plan.Rules#eraseThrough} wants gone
+ */
+public record Survey(Table table, Snapshot snapshot, Plan plan, boolean isWhole, boolean hasErasedRows) {
+    /** @param maxFiles how many data files it may hold in memory */
+    public static Survey of(Table table, Snapshot snapshot, Plan.Rules rules, int maxFiles) throws IOException {
+        DeleteFileSet deletes = deleteFiles(table, snapshot);
+        Candidates candidates =
+                new Candidates(rules, maxFiles, task -> task.deletes().forEach(deletes::remove));
+        forEachFile(table, snapshot, candidates::offer);
+        Plan plan = Plan.of(candidates.files(), deletes, table.specs(), rules);
+        boolean hasErasedRows =
+                candidates.metErasedRows() || plan.dangling().stream().anyMatch(rules::erases);
+        return new Survey(table, snapshot, plan, candidates.areAll(), hasErasedRows);
+    }
+
+    public static void forEachFile(Table table, Snapshot snapshot, Consumer<FileScanTask> visitor) throws IOException {
+        try (CloseableIterable<FileScanTask> tasks =
+                table.newScan().useSnapshot(snapshot.snapshotId()).planFiles()) {
+            tasks.forEach(visitor);
+        }
+    }
+
+    public static DeleteFileSet deleteFiles(Table table, Snapshot snapshot) throws IOException {
+        DeleteFileSet deletes = DeleteFileSet.create();
+        for (ManifestFile manifest : snapshot.deleteManifests(table.io())) {
+            try (var live = ManifestFiles.readDeleteManifest(manifest, table.io(), table.specs())) {
+                for (DeleteFile file : live) {
+                    deletes.add(file.copyWithoutStats());
+                }
+            }
+        }
+        return deletes;
+    }
+
+    /** The manifests that are worth merging, by their spec. */
+    public static Map<Integer, Set<ManifestFile>> smallManifests(Table table) {
+        Snapshot snapshot = table.currentSnapshot();
+        List<ManifestFile> all = snapshot == null ? List.of() : snapshot.allManifests(table.io());
+        if (all.size() < Finding.MANIFESTS_THRESHOLD) {
+            return Map.of();
+        }
+        long target = number(
+                table.properties(),
+                TableProperties.MANIFEST_TARGET_SIZE_BYTES,
+                TableProperties.MANIFEST_TARGET_SIZE_BYTES_DEFAULT);
+        Map<Integer, Set<ManifestFile>> bySpec = all.stream()
+                .filter(manifest -> manifest.length() < target / 4)
+                .collect(groupingBy(ManifestFile::partitionSpecId, HashMap::new, toSet()));
+        bySpec.values().removeIf(small -> small.size() < Plan.MIN_FILES_TO_MERGE);
+        return bySpec;
+    }
+
+    public static long targetBytes(Table table) {
+        return number(
+                table.properties(),
+                TableProperties.WRITE_TARGET_FILE_SIZE_BYTES,
+                TableProperties.WRITE_TARGET_FILE_SIZE_BYTES_DEFAULT);
+    }
+
+    /** Whether a commit failed only because another had changed its files. */
+    public static boolean isConflict(RuntimeException failure) {
+        return failure instanceof ValidationException || failure instanceof CommitFailedException;
+    }
+
+    public boolean isWorthwhile() {
+        return plan.isWorthwhile()
+                || hasErasedRows
+                || (!isWhole && !plan.groups().isEmpty());
+    }
+
+    /** A summary does not count partitions, so the catalog cannot tell by itself which files no compaction would merge. */
+    public void recordWhatIsLeft() {
+        if (!isWhole) {
+            return;
+        }
+        Map<String, String> summary = snapshot.summary();
+        long surplus = Finding.surplusFiles(
+                number(summary, TOTAL_DATA_FILES_PROP, 0),
+                number(summary, TOTAL_FILE_SIZE_PROP, 0),
+                targetBytes(table));
+        Map<String, Long> left = new HashMap<>();
+        left.put(Finding.SMALL_FILES_LEFT, surplus - plan.dataFilesSaved());
+        left.put(Finding.DELETE_FILES_LEFT, number(summary, TOTAL_DELETE_FILES_PROP, 0) - plan.deleteFilesSaved());
+        left.entrySet()
+                .removeIf(it -> Math.abs(it.getValue() - number(table.properties(), it.getKey(), 0))
+                        < Finding.FILES_THRESHOLD / 4);
+        if (!left.isEmpty()) {
+            UpdateProperties update = table.updateProperties();
+            left.forEach((name, count) -> update.set(name, count.toString()));
+            update.commit();
+        }
+    }
+}

@@ -1,0 +1,48 @@
+package io.waybill.harness.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.waybill.client.WaybillCatalog;
+import io.waybill.upkeep.Upkeep;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.iceberg.catalog.TableIdentifier;
+
+/** Tests that run upkeep in their own process, on their own namespace. */
+abstract class WithUpkeep extends OnACluster {
+    TableIdentifier named(String table) {
+        return TableIdentifier.of(name.namespace(), table);
+    }
+
+    /** Runs it once, and returns what it printed. */
+    String runUpkeep() throws IOException, InterruptedException {
+        return runUpkeep(() -> {});
+    }
+
+    /** @param meanwhile runs once, after a round has rewritten its files and before it asks for its turn */
+    String runUpkeep(Runnable meanwhile) throws IOException, InterruptedException {
+        AtomicBoolean hasRun = new AtomicBoolean();
+        return runUpkeep((attempt, wire) -> {
+            if (new String(attempt.call().body(), UTF_8).contains("\"turn\"") && !hasRun.getAndSet(true)) {
+                meanwhile.run();
+            }
+            return wire.send(attempt);
+        });
+    }
+
+    String runUpkeep(Meddler meddler) throws IOException, InterruptedException {
+        List<String> lines = new CopyOnWriteArrayList<>();
+        Upkeep.Settings settings = new Upkeep.Settings(
+                () -> WaybillCatalog.builder().transport(wire -> attempt -> meddler.send(attempt, wire)),
+                Map.of("uri", cluster.uris().getFirst().toString()),
+                name.namespace(),
+                2);
+        try (Upkeep upkeep = new Upkeep(settings, "test", lines::add)) {
+            lines.add(upkeep.runOnce() ? "Succeeded" : "Failed");
+        }
+        return String.join("\n", lines);
+    }
+}

@@ -1,0 +1,97 @@
+package io.waybill.upkeep;
+
+import io.waybill.client.TableUpkeep;
+import io.waybill.client.TableUpkeep.Lease;
+import io.waybill.client.TableUpkeep.Ready;
+import io.waybill.client.TableUpkeep.Wait;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A table's lease, which is renewed with news of the visit's progress until it is released. */
+final class HeldLease {
+    private static final Logger LOG = LoggerFactory.getLogger(HeldLease.class);
+    private static final Duration RENEWAL = Duration.ofSeconds(3);
+    private static final int RENEWALS_PER_REPORT = 5;
+
+    /** Once a statement ends, the next one's load waits until this worker has noticed and committed. */
+    private static final Duration EAGER = Duration.ofMillis(100);
+
+    private static final Duration IDLE = Duration.ofSeconds(1);
+
+    /** A visit holds memory while it waits. Waybill's client pauses for 15 minutes at most. */
+    private static final Duration LONGEST_WAIT = Duration.ofMinutes(20);
+
+    private final TableUpkeep table;
+    private final String worker;
+    private volatile String progress = "planning";
+    private boolean isReleased;
+
+    /** @param report is told of the progress of a long visit */
+    HeldLease(TableUpkeep table, String worker, Consumer<String> report) {
+        this.table = table;
+        this.worker = worker;
+        Thread.ofPlatform().name("lease").daemon().start(() -> keep(report));
+    }
+
+    void progress(String text) {
+        progress = text;
+    }
+
+    /** Returns null once the worker may commit, or else why it has given up. */
+    @Nullable
+    String awaitTurn(Ready ready) throws InterruptedException {
+        Instant limit = Instant.now().plus(LONGEST_WAIT);
+        while (Instant.now().isBefore(limit)) {
+            Lease lease = table.lease(worker, progress, ready);
+            if (lease == null) {
+                return "another worker has the table, or it no longer asks for upkeep";
+            }
+            progress = switch (lease.waitsFor()) {
+                case NONE -> "committing";
+                case PAUSE -> "waiting for a pause to end";
+                case STATEMENT -> "waiting for a statement that may be running";
+                case SPACING -> "waiting, since the table is in use";
+            };
+            if (lease.waitsFor() == Wait.NONE) {
+                return null;
+            }
+            Thread.sleep(lease.waitsFor() == Wait.SPACING && lease.spacing().compareTo(IDLE) > 0 ? IDLE : EAGER);
+        }
+        return "it was still " + progress + " after " + LONGEST_WAIT.toMinutes() + " minutes";
+    }
+
+    synchronized void release(TableUpkeep.@Nullable Run run) {
+        isReleased = true;
+        table.release(worker, run);
+    }
+
+    private void keep(Consumer<String> report) {
+        try {
+            for (int renewals = 1; renew(); renewals++) {
+                if (renewals % RENEWALS_PER_REPORT == 0) {
+                    report.accept(progress);
+                }
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private boolean renew() throws InterruptedException {
+        Thread.sleep(RENEWAL);
+        synchronized (this) {
+            try {
+                if (!isReleased) {
+                    var _ = table.lease(worker, progress, Ready.NOTHING);
+                }
+            } catch (RuntimeException e) {
+                LOG.debug("A lease was not renewed. The visit learns of that when it asks for its turn", e);
+            }
+            return !isReleased;
+        }
+    }
+}

@@ -1,0 +1,180 @@
+package io.waybill.upkeep;
+
+import static io.waybill.client.compaction.Plan.sequenceOf;
+import static java.util.Objects.requireNonNull;
+
+import io.waybill.client.compaction.Survey;
+import io.waybill.client.compaction.Tally;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.RewriteFiles;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.util.DeleteFileSet;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.longlong.Roaring64NavigableMap;
+
+/**
+ * One try at putting rewritten groups in place of their inputs, in one commit. It compares the inputs as they were read with
+ * what the newest snapshot has, so it needs none of the history between, and the catalog validates only what lands after that.
+ *
+ * <ul>
+ *   <li>The outputs take the sequence number of the snapshot that was read, so later equality deletes reach them.
+ *   <li>A row that has since been deleted by position is deleted in the output too. Without that, upkeep could yield to a
+ *       steady flow of statements for ever.
+ *   <li>Any other change to an input loses its group.
+ * </ul>
+ */
+final class Swap {
+    /** How many more delete files than data files a commit may remove. The others go later. */
+    private static final int MAX_DELETE_FILES = 20_000;
+
+    private final Table table;
+    private final Snapshot head;
+    private final long readSequence;
+    private final List<Rewritten> groups;
+
+    /** The inputs that the head still has, by location. */
+    private final Map<String, FileScanTask> live = new HashMap<>();
+
+    /** The head's delete files that apply to no file that stays. */
+    private final DeleteFileSet unneeded;
+
+    private final List<Rewritten> lost = new ArrayList<>();
+
+    /** @param table freshly loaded */
+    Swap(Table table, Snapshot head, Snapshot read, List<Rewritten> groups) throws IOException {
+        this.table = table;
+        this.head = head;
+        this.readSequence = read.sequenceNumber();
+        this.groups = groups;
+        this.unneeded = Survey.deleteFiles(table, head);
+        Set<String> inputs = new HashSet<>();
+        groups.forEach(group ->
+                group.inputs().forEach(it -> inputs.add(it.task().file().location())));
+        Survey.forEachFile(table, head, task -> {
+            if (inputs.contains(task.file().location())) {
+                live.put(task.file().location(), task);
+            } else {
+                task.deletes().forEach(unneeded::remove);
+            }
+        });
+        unneeded.removeIf(file -> Deletes.isByEquality(file) && sequenceOf(file) > readSequence);
+    }
+
+    /** The groups that can never land. */
+    List<Rewritten> lost() {
+        return lost;
+    }
+
+    Tally commit() throws IOException {
+        RewriteFiles rewrite = table.newRewrite()
+                .validateFromSnapshot(head.snapshotId())
+                .dataSequenceNumber(readSequence)
+                .set("engine-name", "waybill-upkeep");
+        LateDeletes late = new LateDeletes(table);
+        Map<FileScanTask, Roaring64NavigableMap> positions = late.read(groups.stream()
+                .flatMap(group -> group.inputs().stream())
+                .filter(this::hasOtherPositionDeletes)
+                .map(this::now)
+                .toList());
+        Tally tally = Tally.NONE;
+        for (Rewritten group : groups) {
+            if (group.inputs().stream().allMatch(input -> isIntact(input, positions))) {
+                tally = tally.plus(add(group, rewrite));
+                for (Rewritten.Input input : group.inputs()) {
+                    Roaring64NavigableMap deleted = positions.get(now(input));
+                    if (deleted != null) {
+                        late.carry(input, now(input), deleted, group.output());
+                    }
+                }
+            } else {
+                lose(group);
+            }
+        }
+        if (lost.size() == groups.size()) {
+            return Tally.ofConflicts(lost.size());
+        }
+        // A deletion vector must go with its file.
+        List<DeleteFile> removed = new ArrayList<>(unneeded.stream()
+                .sorted(Comparator.comparing(file -> !live.containsKey(file.referencedDataFile())))
+                .limit(MAX_DELETE_FILES + live.size())
+                .toList());
+        // Iceberg lets a rewrite add delete files only in place of another.
+        if (removed.isEmpty() && !late.isEmpty()) {
+            removed.add(late.takeOverOne(head, live.keySet()));
+        }
+        removed.forEach(rewrite::deleteFile);
+        late.write().forEach(rewrite::addFile);
+        rewrite.commit();
+        return tally.plus(new Tally(0, 0, removed.size(), 0, 0, lost.size()));
+    }
+
+    private static Tally add(Rewritten group, RewriteFiles rewrite) {
+        long bytes = 0;
+        for (Rewritten.Input input : group.inputs()) {
+            rewrite.deleteFile(input.task().file());
+            bytes += input.task().length();
+        }
+        if (group.output() != null) {
+            rewrite.addFile(group.output());
+        }
+        return new Tally(group.inputs().size(), group.output() == null ? 0 : 1, 0, bytes, 0, 0);
+    }
+
+    private void lose(Rewritten group) {
+        lost.add(group);
+        for (Rewritten.Input input : group.inputs()) {
+            FileScanTask stays = live.remove(input.task().file().location());
+            if (stays != null) {
+                stays.deletes().forEach(unneeded::remove);
+            }
+        }
+    }
+
+    private FileScanTask now(Rewritten.Input input) {
+        return requireNonNull(live.get(input.task().file().location()));
+    }
+
+    private boolean hasOtherPositionDeletes(Rewritten.Input input) {
+        FileScanTask now = live.get(input.task().file().location());
+        return now != null && !positionDeletes(now).equals(positionDeletes(input.task()));
+    }
+
+    /** Whether the head has the file as it was read, and every row that was left out is still deleted. */
+    private boolean isIntact(Rewritten.Input input, Map<FileScanTask, Roaring64NavigableMap> positions) {
+        DataFile read = input.task().file();
+        FileScanTask now = live.get(read.location());
+        return now != null
+                && sequenceOf(now.file()) == sequenceOf(read)
+                && Objects.equals(now.file().firstRowId(), read.firstRowId())
+                && appliedKeys(now).equals(appliedKeys(input.task()))
+                && includes(positions.get(now), input.byPosition());
+    }
+
+    private static boolean includes(@Nullable Roaring64NavigableMap now, Roaring64NavigableMap before) {
+        return now == null || before.stream().allMatch(now::contains);
+    }
+
+    private static DeleteFileSet positionDeletes(FileScanTask task) {
+        return DeleteFileSet.of(
+                task.deletes().stream().filter(it -> !Deletes.isByEquality(it)).toList());
+    }
+
+    /** The equality deletes that will not reach the output. */
+    private DeleteFileSet appliedKeys(FileScanTask task) {
+        return DeleteFileSet.of(task.deletes().stream()
+                .filter(it -> Deletes.isByEquality(it) && sequenceOf(it) <= readSequence)
+                .toList());
+    }
+}

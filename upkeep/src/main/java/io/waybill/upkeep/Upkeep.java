@@ -1,0 +1,153 @@
+package io.waybill.upkeep;
+
+import com.google.common.collect.Comparators;
+import io.waybill.client.WaybillCatalog;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.apache.iceberg.CatalogProperties;
+import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.catalog.TableIdentifier;
+
+/**
+ * Compacts the tables that ask for upkeep, whenever the catalog finds that they need it. It keeps no state, and each of its
+ * commits leaves the rows as they are, so it may be killed at any moment. Any number may run at once.
+ */
+public final class Upkeep implements AutoCloseable {
+    /** Most of them only wait, for a thread that rewrites or for their turn. */
+    private static final int MAX_VISITS = 32;
+
+    private static final Duration SHORTEST_RANKING_PAUSE = Duration.ofSeconds(3);
+    private static final Duration LONGEST_RANKING_PAUSE = Duration.ofMinutes(5);
+
+    /** A ranking reads a row of every table, so a large catalog is asked seldom. */
+    private static final int PAUSE_PER_RANKING = 100;
+
+    private static final Duration TICK = Duration.ofMillis(500);
+
+    /**
+     * @param client the properties of Waybill's Java client
+     * @param namespace only tables in or below it are visited
+     * @param threads how many groups are rewritten at once, or 0 for as many as the cores and the heap allow
+     */
+    public record Settings(
+            Supplier<WaybillCatalog.Builder> builders, Map<String, String> client, Namespace namespace, int threads) {}
+
+    private final Settings settings;
+    private final Consumer<String> report;
+    private final String worker;
+    private final WaybillCatalog catalog;
+    private final Resources resources;
+
+    /** In the order of the ranking that first had each. */
+    private final Map<TableIdentifier, Errand> errands = new LinkedHashMap<>();
+
+    private final Map<Errand, Thread> running = new ConcurrentHashMap<>();
+    private final Semaphore ends = new Semaphore(0);
+
+    /** @param report takes a line for each visit, from any thread */
+    public Upkeep(Settings settings, String host, Consumer<String> report) {
+        this.settings = settings;
+        this.report = report;
+        this.worker = host + "/" + UUID.randomUUID().toString().substring(0, 8);
+        // A round reads its table's manifests for its plan, and twice more while statements wait for its commit.
+        Map<String, String> properties = new HashMap<>(Map.of(
+                CatalogProperties.IO_MANIFEST_CACHE_ENABLED,
+                "true",
+                CatalogProperties.IO_MANIFEST_CACHE_MAX_TOTAL_BYTES,
+                Integer.toString(32 << 20)));
+        properties.putAll(settings.client);
+        this.catalog = settings.builders.get().build("upkeep", properties);
+        this.resources = new Resources(Runtime.getRuntime().maxMemory(), settings.threads);
+    }
+
+    /** Works until its thread is interrupted. */
+    public void run() throws InterruptedException {
+        report.accept("Upkeep runs as %s, with %d threads.".formatted(worker, resources.threads));
+        for (long nextRanking = System.nanoTime(); ; ) {
+            long start = System.nanoTime();
+            if (start - nextRanking >= 0) {
+                nextRanking = start + tryRanking().toNanos();
+            }
+            startVisits(errands.values());
+        }
+    }
+
+    /** Compacts the tables that need it now, and returns whether none of them failed. */
+    public boolean runOnce() throws InterruptedException {
+        rank();
+        report.accept("Tables to compact: %d.".formatted(errands.size()));
+        while (!running.isEmpty() || !errands.values().stream().allMatch(Errand::isFinished)) {
+            startVisits(errands.values().stream().filter(it -> !it.isFinished()).toList());
+        }
+        return errands.values().stream().noneMatch(Errand::hasFailed);
+    }
+
+    @Override
+    public void close() throws IOException {
+        running.values().forEach(Thread::interrupt);
+        resources.close();
+        catalog.close();
+    }
+
+    /** Returns the pause until the next. */
+    private Duration tryRanking() {
+        long start = System.nanoTime();
+        try {
+            rank();
+        } catch (RuntimeException e) {
+            report.accept("The catalog gave no ranking. " + e.getMessage());
+            return SHORTEST_RANKING_PAUSE.multipliedBy(5);
+        }
+        Duration pause = Duration.ofNanos(System.nanoTime() - start).multipliedBy(PAUSE_PER_RANKING);
+        return Comparators.min(Comparators.max(pause, SHORTEST_RANKING_PAUSE), LONGEST_RANKING_PAUSE);
+    }
+
+    private void rank() {
+        List<TableIdentifier> due = catalog.tablesDueForUpkeep(settings.namespace);
+        Set<TableIdentifier> wanted = Set.copyOf(due);
+        errands.entrySet().removeIf(it -> !wanted.contains(it.getKey()) && !running.containsKey(it.getValue()));
+        due.forEach(table -> errands.computeIfAbsent(
+                table, _ -> new Errand(catalog, table, line -> report.accept(table + ": " + line))));
+    }
+
+    /** Starts the visits that are due, and waits a moment or until one ends. */
+    private void startVisits(Collection<Errand> candidates) throws InterruptedException {
+        long now = System.nanoTime();
+        candidates.stream()
+                .filter(errand -> !running.containsKey(errand) && now - errand.dueNanos() >= 0)
+                .sorted(Comparator.comparingLong(errand -> errand.dueNanos() - now))
+                .limit(MAX_VISITS - running.size())
+                .forEach(this::start);
+        if (ends.tryAcquire(TICK.toMillis(), TimeUnit.MILLISECONDS)) {
+            ends.drainPermits();
+        }
+    }
+
+    private void start(Errand errand) {
+        Thread thread = Thread.ofPlatform().name("visit").daemon().unstarted(() -> {
+            try {
+                errand.run(worker, resources);
+            } catch (InterruptedException _) {
+                Thread.currentThread().interrupt();
+            } finally {
+                running.remove(errand);
+                ends.release();
+            }
+        });
+        running.put(errand, thread);
+        thread.start();
+    }
+}

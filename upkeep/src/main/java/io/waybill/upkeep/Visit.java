@@ -1,0 +1,315 @@
+package io.waybill.upkeep;
+
+import static io.waybill.client.compaction.Plan.sequenceOf;
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
+
+import com.google.common.base.Throwables;
+import io.waybill.client.TableUpkeep;
+import io.waybill.client.TableUpkeep.Ready;
+import io.waybill.client.compaction.Plan;
+import io.waybill.client.compaction.Survey;
+import io.waybill.client.compaction.Tally;
+import io.waybill.protocol.Finding;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletionService;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.ManifestContent;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotSummary;
+import org.apache.iceberg.Table;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One round on one table, under its lease: a plan, the rewriting of its groups, a wait for the turn, and one commit. */
+final class Visit {
+    private static final Logger LOG = LoggerFactory.getLogger(Visit.class);
+
+    /** No group begins later, so that a large table takes turns with the others and a kill loses little. */
+    private static final Duration LONGEST_ROUND = Duration.ofSeconds(60);
+
+    private static final int MAX_GROUP_FILES = 2000;
+    private static final int MAX_TRIES = 5;
+    private static final int MAX_SPURNED = 1000;
+
+    /** How a visit ended. The word is that of the table's last run. */
+    enum Outcome {
+        /** Nothing was worth doing, or nothing may be done yet. It is not recorded. */
+        IDLE("idle"),
+        DONE("done"),
+        /** It landed, and left work for the next round. */
+        MORE("more to do"),
+        LOST("lost"),
+        LEFT_ALONE("left alone"),
+        FAILED("failed");
+
+        final String word;
+
+        Outcome(String word) {
+            this.word = word;
+        }
+    }
+
+    private final Supplier<Table> loader;
+    private final HeldLease lease;
+    private final TableUpkeep.Lease terms;
+    private final Resources resources;
+    private final Map<String, String> spurned;
+
+    private final List<Rewritten> prepared = new ArrayList<>();
+    private Tally tally = Tally.NONE;
+    private TableUpkeep.@Nullable Erased erased;
+    private Outcome outcome = Outcome.IDLE;
+    private String reason = "";
+    private Duration preparation = Duration.ZERO;
+
+    /**
+     * @param loader gives a new object of the table at each call
+     * @param spurned the files that earlier visits could not rewrite, and why. This one adds to them
+     */
+    Visit(
+            Supplier<Table> loader,
+            HeldLease lease,
+            TableUpkeep.Lease terms,
+            Resources resources,
+            Map<String, String> spurned) {
+        this.loader = loader;
+        this.lease = lease;
+        this.terms = terms;
+        this.resources = resources;
+        this.spurned = spurned;
+    }
+
+    Outcome run() throws InterruptedException {
+        try {
+            rewriteFiles();
+            rewriteManifests();
+        } catch (IOException | RuntimeException e) {
+            blame(e);
+        }
+        return outcome;
+    }
+
+    /** What to record of it, if anything. */
+    TableUpkeep.@Nullable Run report() {
+        return outcome == Outcome.IDLE
+                ? null
+                : new TableUpkeep.Run(outcome.word, (reason.isEmpty() ? "" : reason + "; ") + tally, erased);
+    }
+
+    boolean hasLanded() {
+        return tally.dataFilesRemoved() > 0;
+    }
+
+    /** How long it took to be ready for its turn. */
+    Duration preparation() {
+        return preparation;
+    }
+
+    private void rewriteFiles() throws IOException, InterruptedException {
+        long start = System.nanoTime();
+        Table table = loader.get();
+        Snapshot snapshot = table.currentSnapshot();
+        if (snapshot == null) {
+            return;
+        }
+        long total = Finding.number(snapshot.summary(), SnapshotSummary.TOTAL_DATA_FILES_PROP, Long.MAX_VALUE);
+        int held = Math.clamp(total, 1, resources.filesPerRound);
+        resources.files.acquire(held);
+        try {
+            Plan.Rules rules = rulesFor(table);
+            Survey survey = Survey.of(table, snapshot, rules, held);
+            if (terms.eraseThrough() >= 0 && !survey.hasErasedRows()) {
+                erased = new TableUpkeep.Erased(terms.eraseThrough(), snapshot.snapshotId());
+                end(Outcome.DONE, "No file of main has an erased row");
+            }
+            if (!survey.isWorthwhile()) {
+                survey.recordWhatIsLeft();
+            } else if (!survey.plan().groups().isEmpty()) {
+                rewrite(survey, start);
+                preparation = Duration.ofNanos(System.nanoTime() - start);
+                commit(table, snapshot);
+            }
+        } finally {
+            resources.files.release(held);
+        }
+    }
+
+    /**
+     * Statements mostly change rows that have settled. So while the table is in use, a round takes only the small files that
+     * writers added, and the others wait for a rare one.
+     */
+    private Plan.Rules rulesFor(Table table) {
+        long target = Survey.targetBytes(table);
+        return new Plan.Rules(
+                target,
+                MAX_GROUP_FILES,
+                Long.MAX_VALUE,
+                task -> canRewrite(table, task)
+                        && (terms.mayMoveSettled() || terms.eraseThrough() >= 0 || !isSettled(table, task)),
+                terms.eraseThrough());
+    }
+
+    private static boolean isSettled(Table table, FileScanTask task) {
+        Long added = task.file().fileSequenceNumber();
+        return (added != null && added > sequenceOf(task.file()))
+                || !Plan.isSmall(task.length(), Survey.targetBytes(table));
+    }
+
+    private boolean canRewrite(Table table, FileScanTask task) {
+        String why = Rewriter.canWrite(
+                        table, requireNonNull(table.specs().get(task.file().specId())))
+                ? spurned.get(task.file().location())
+                : "Spec %d has a dropped column, so only the Spark job can rewrite its files"
+                        .formatted(task.file().specId());
+        if (why != null) {
+            end(Outcome.LEFT_ALONE, why);
+        }
+        return why == null;
+    }
+
+    /** Groups are drawn at random, so that none that fails holds up the rest. */
+    private void rewrite(Survey survey, long start) throws InterruptedException {
+        Rewriter rewriter = new Rewriter(survey.table(), survey.snapshot(), resources.share);
+        List<List<FileScanTask>> groups = new ArrayList<>(survey.plan().groups());
+        Collections.shuffle(groups);
+        int files = groups.stream().mapToInt(List::size).sum();
+        AtomicInteger done = new AtomicInteger();
+        Runnable onFile = () -> lease.progress("rewritten %d of %d files".formatted(done.incrementAndGet(), files));
+
+        CompletionService<Rewritten> work = new ExecutorCompletionService<>(resources.rewriters);
+        int begun = 0;
+        for (int ended = 0; ; ended++) {
+            while (begun < Math.min(groups.size(), ended + resources.threads) && (ended == 0 || !isLate(start))) {
+                List<FileScanTask> group = groups.get(begun++);
+                var _ = work.submit(() -> rewriter.rewrite(group, onFile));
+            }
+            if (ended == begun) {
+                break;
+            }
+            try {
+                prepared.add(work.take().get());
+            } catch (ExecutionException e) {
+                blame(requireNonNull(e.getCause()));
+            }
+        }
+        end(begun == groups.size() && survey.isWhole() ? Outcome.DONE : Outcome.MORE, "");
+    }
+
+    private static boolean isLate(long start) {
+        return System.nanoTime() - start > LONGEST_ROUND.toNanos();
+    }
+
+    private void commit(Table planned, Snapshot read) throws IOException, InterruptedException {
+        boolean movesSettled = prepared.stream()
+                .flatMap(group -> group.inputs().stream())
+                .anyMatch(input -> isSettled(planned, input.task()));
+        try {
+            for (int tries = 1; !prepared.isEmpty(); tries++) {
+                String refusal = lease.awaitTurn(movesSettled ? Ready.SETTLED_FILES : Ready.FRESH_FILES);
+                if (refusal != null) {
+                    end(Outcome.LOST, "It gave up, since " + refusal);
+                    return;
+                }
+                tryCommit(planned, read, tries);
+            }
+        } finally {
+            discard(planned, prepared);
+        }
+    }
+
+    private void tryCommit(Table planned, Snapshot read, int tries) throws IOException {
+        Table table = loader.get();
+        Snapshot head = table.currentSnapshot();
+        if (head == null || !table.uuid().equals(planned.uuid())) {
+            throw new IllegalStateException("The table has been replaced");
+        }
+        List<Rewritten> sent = List.copyOf(prepared);
+        Swap swap = new Swap(table, head, read, sent);
+        // From here on the files may be live, unless the failure says otherwise.
+        prepared.clear();
+        try {
+            tally = tally.plus(swap.commit());
+        } catch (RuntimeException e) {
+            if (!Survey.isConflict(e)) {
+                throw e;
+            }
+            prepared.addAll(sent);
+            if (tries == MAX_TRIES) {
+                throw e;
+            }
+            return;
+        }
+        discard(planned, swap.lost());
+        if (!swap.lost().isEmpty()) {
+            end(hasLanded() ? Outcome.MORE : Outcome.LOST, "");
+        }
+    }
+
+    /** On a managed table this deletes nothing, and the files are orphans. */
+    private static void discard(Table table, List<Rewritten> groups) {
+        for (Rewritten group : groups) {
+            if (group.output() != null) {
+                table.io().deleteFile(group.output().location());
+            }
+        }
+    }
+
+    /** It takes no turn, since it removes no data file. */
+    private void rewriteManifests() {
+        Table table = loader.get();
+        var small = Survey.smallManifests(table).values().stream()
+                .flatMap(Set::stream)
+                .filter(manifest -> manifest.content() == ManifestContent.DATA)
+                .collect(toSet());
+        if (small.size() < Finding.MANIFESTS_THRESHOLD / 2) {
+            return;
+        }
+        try {
+            table.rewriteManifests()
+                    .clusterBy(_ -> 0)
+                    .rewriteIf(small::contains)
+                    .commit();
+            tally = tally.plus(Tally.ofManifests(small.size()));
+            end(Outcome.DONE, "");
+        } catch (RuntimeException e) {
+            if (!Survey.isConflict(e)) {
+                throw e;
+            }
+            tally = tally.plus(Tally.ofConflicts(1));
+        }
+    }
+
+    private void blame(Throwable failure) {
+        if (failure instanceof LeftAlone alone) {
+            String why = requireNonNull(alone.getMessage());
+            if (alone.file != null && spurned.size() < MAX_SPURNED) {
+                spurned.put(alone.file, why);
+            }
+            end(Outcome.LEFT_ALONE, why);
+        } else {
+            Throwables.throwIfInstanceOf(failure, VirtualMachineError.class);
+            LOG.warn("A visit failed", failure);
+            end(Outcome.FAILED, failure.toString());
+        }
+    }
+
+    /** The worst outcome counts, with its first reason. */
+    private void end(Outcome other, String why) {
+        if (other.compareTo(outcome) > 0) {
+            outcome = other;
+            reason = why;
+        }
+    }
+}
