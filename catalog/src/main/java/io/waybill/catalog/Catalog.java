@@ -42,6 +42,8 @@ import io.waybill.catalog.upkeep.Leases;
 import io.waybill.catalog.upkeep.TableChecks;
 import io.waybill.catalog.upkeep.UpkeepRequests;
 import io.waybill.catalog.views.Views;
+import io.waybill.catalog.warehouses.WarehouseLedger;
+import io.waybill.catalog.warehouses.WarehouseRows;
 import io.waybill.ledger.FormatLevel;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.RememberingLedger;
@@ -49,6 +51,7 @@ import io.waybill.ledger.Rows;
 import io.waybill.ledger.UnavailableException;
 import io.waybill.protocol.Ownership;
 import io.waybill.protocol.Problem;
+import io.waybill.protocol.WarehouseId;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.cleanup.Look;
 import io.waybill.tables.cleanup.TableSearch;
@@ -59,6 +62,7 @@ import io.waybill.tables.files.Warehouse;
 import io.waybill.tables.manifest.Manifests;
 import io.waybill.tables.memory.NoRoom;
 import io.waybill.tables.memory.Reservation;
+import io.waybill.tables.memory.SharedCaches;
 import io.waybill.tables.memory.WorkingMemory;
 import io.waybill.tables.validity.Texts;
 import java.io.IOException;
@@ -76,7 +80,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One node's catalog. The server calls {@link #handle} on each request's own thread, and {@link #sweep} for background
+ * One warehouse's catalog on one node. The server calls {@link #handle} on each request's own thread, and {@link #sweep} for background
  * work. Reads go to the ledger's rows or to {@link TableReads}. Every change goes through the {@link Decider}, and a
  * commit then through the {@link Pipeline}.
  *
@@ -103,6 +107,8 @@ public final class Catalog {
         JsonUtil.factory().setRecyclerPool(JsonRecyclerPools.sharedConcurrentDequePool());
     }
 
+    private final WarehouseId id;
+    private final Shared shared;
     private final Ledger ledger;
     private final Warehouse warehouse;
     private final Decider decider;
@@ -120,9 +126,26 @@ public final class Catalog {
     private final UpkeepRequests upkeep;
     private final WorkingMemory memory;
 
-    /** @param toOwner serves a request at the owner of its {@linkplain #routeOf route} */
+    /** What a node has once, however many warehouses it serves. */
+    private record Shared(Ledger ledger, WorkingMemory memory, SharedCaches caches, Platform platform) {}
+
+    /**
+     * The first warehouse's.
+     *
+     * @param toOwner serves a request at the owner of its {@linkplain #routeOf route}
+     */
     public Catalog(Ledger replica, FileIO io, Settings settings, Platform platform, Function<Request, Reply> toOwner) {
-        this.ledger = new RememberingLedger(replica, settings.cacheBytes() / 8);
+        Ledger remembering = new RememberingLedger(replica, settings.cacheBytes() / 8);
+        Shared shared =
+                new Shared(remembering, new WorkingMemory(settings.workingBytes()), new SharedCaches(), platform);
+        this(WarehouseId.FIRST, shared, io, settings, toOwner);
+    }
+
+    private Catalog(WarehouseId id, Shared shared, FileIO io, Settings settings, Function<Request, Reply> toOwner) {
+        Platform platform = shared.platform;
+        this.id = id;
+        this.shared = shared;
+        this.ledger = WarehouseLedger.of(shared.ledger, id);
         this.warehouse = new Warehouse(
                 io,
                 settings.warehouses(),
@@ -132,7 +155,7 @@ public final class Catalog {
                 ledger::mayDeleteFiles);
         Manifests manifests = new Manifests(warehouse, platform.random(), settings.cacheBytes() / 3);
 
-        this.memory = new WorkingMemory(settings.workingBytes());
+        this.memory = shared.memory;
         this.decider = new Decider(ledger, settings.maxInFlight(), new Waits(platform));
         this.lender = new Lender(platform, toOwner);
         this.borrower = new Borrower(ledger, platform, toOwner);
@@ -146,6 +169,17 @@ public final class Catalog {
         this.leases = new Leases(platform);
         this.upkeep = new UpkeepRequests(ledger, leases, new Waits(platform));
         this.janitor = new Janitor(ledger, pipeline, warehouse, checks, platform, settings);
+    }
+
+    /** Another warehouse's catalog on this node, which shares this one's memory. */
+    public Catalog beside(WarehouseId other, FileIO io, Settings settings, Function<Request, Reply> toOwner) {
+        Shared same = new Shared(shared.ledger, shared.memory, shared.caches.another(), shared.platform);
+        return new Catalog(other, same, io, settings, request -> toOwner.apply(request.in(other)));
+    }
+
+    /** The node's caches, as this warehouse sees them. */
+    public SharedCaches caches() {
+        return shared.caches;
     }
 
     /** The table whose owner should serve a request, or null if any node will do. */
@@ -325,6 +359,9 @@ public final class Catalog {
                     if (Drills.bar(request.operation(), ledger)) {
                         throw Drills.refusal();
                     }
+                    if (WarehouseRows.isDropped(ledger.rows(), id)) {
+                        throw WarehouseRows.gone();
+                    }
                     // A snapshot has guards that hold for every principal.
                     if (!addsSnapshot) {
                         decider.requireFirstSender(request.caller(), fingerprint);
@@ -390,7 +427,10 @@ public final class Catalog {
         if (request.caller().denial() != null) {
             throw new Refusal(Problem.FORBIDDEN, request.caller().denial());
         }
-        Function<Function<Transaction, Outcome>, Decision> transact = work -> decider.transact(ticket, work);
+        Function<Function<Transaction, Outcome>, Decision> transact = work -> decider.transact(ticket, rows -> {
+            WarehouseRows.requireLive(rows, id);
+            return work.apply(rows);
+        });
         return switch (request.operation()) {
             case APPEND -> writes.append(request, body.require(), ticket);
             case APPEND_TRANSACTION -> writes.appendTransaction(request, body.require(), ticket);

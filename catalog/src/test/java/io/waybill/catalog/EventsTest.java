@@ -13,6 +13,7 @@ import io.waybill.catalog.events.Event;
 import io.waybill.catalog.events.Events;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.UnavailableException;
+import io.waybill.protocol.WarehouseId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -452,7 +453,7 @@ class EventsTest {
     }
 
     private Reply read(Map<String, String> parameters) {
-        return events.read(parameters, () -> readable, new CompletableFuture<>());
+        return events.read(WarehouseId.FIRST, parameters, () -> readable, new CompletableFuture<>());
     }
 
     private String error(Map<String, String> parameters) {

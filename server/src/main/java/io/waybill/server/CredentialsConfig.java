@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
 import io.waybill.catalog.names.TableDirectories;
+import io.waybill.protocol.WarehouseId;
 import io.waybill.server.credentials.Mechanism;
 import io.waybill.server.credentials.NamespaceSetting;
 import io.waybill.server.credentials.Signing;
@@ -12,6 +13,7 @@ import io.waybill.server.credentials.Vending;
 import io.waybill.storage.s3.EngineSigner;
 import io.waybill.storage.s3.LeanS3FileIO;
 import io.waybill.storage.s3.Sts;
+import io.waybill.tables.memory.SharedCaches;
 import java.net.URI;
 import java.net.URLDecoder;
 import java.time.Duration;
@@ -42,9 +44,14 @@ final class CredentialsConfig {
     private final @Nullable String stsEndpoint;
 
     CredentialsConfig(NodeConfig config, boolean authenticates) {
+        this(WarehouseId.FIRST, config, authenticates);
+    }
+
+    CredentialsConfig(WarehouseId warehouse, NodeConfig config, boolean authenticates) {
         this.config = config;
         mode = config.text(Option.CREDENTIALS_MODE);
         terms = new Terms(
+                warehouse,
                 config.duration(Option.CREDENTIALS_LIFETIME),
                 byNamespace(Option.CREDENTIALS_ROLE),
                 byNamespace(Option.CREDENTIALS_KMS_KEY),
@@ -81,15 +88,21 @@ final class CredentialsConfig {
 
     /** Null if engines bring their own keys. */
     @Nullable
-    Mechanism mechanism(Consumer<String> deleteFile, URI self, InstantSource clock) {
+    Mechanism mechanism(Consumer<String> deleteFile, URI self, SharedCaches caches, InstantSource clock) {
         Supplier<Signing> signing = () -> new Signing(
-                new EngineSigner(config.storage(), config.client().get("s3.endpoint")), deleteFile, terms, self, clock);
+                new EngineSigner(config.storage(), config.client().get("s3.endpoint")),
+                deleteFile,
+                terms,
+                self,
+                caches,
+                clock);
         return switch (mode) {
             case "sts" ->
                 new Vending(
-                        new Sts(config.storage(), stsEndpoint),
+                        () -> new Sts(config.storage(), stsEndpoint),
                         config.flag(Option.APPENDERS_KEYS_WRITE) ? null : signing.get(),
                         terms,
+                        caches,
                         clock);
             case "signing" -> signing.get();
             default -> null;

@@ -25,13 +25,12 @@ import io.waybill.ledger.raft.Member;
 import io.waybill.ledger.raft.RaftConfig;
 import io.waybill.ledger.raft.RaftLedger;
 import io.waybill.ledger.raft.archive.RestoreRequest;
+import io.waybill.protocol.WarehouseId;
 import io.waybill.server.api.ClusterApi;
 import io.waybill.server.api.HealthApi;
 import io.waybill.server.api.IcebergApi;
 import io.waybill.server.api.Service;
 import io.waybill.server.console.Console;
-import io.waybill.server.credentials.Delegation;
-import io.waybill.server.credentials.Mechanism;
 import io.waybill.server.http.Acceptor;
 import io.waybill.server.http.Batching;
 import io.waybill.server.http.CarrierWatchdog;
@@ -55,7 +54,12 @@ import io.waybill.server.routing.Router;
 import io.waybill.server.security.AccessControl;
 import io.waybill.server.security.AuditLog;
 import io.waybill.server.security.Certificates;
-import io.waybill.server.security.TokenAccess;
+import io.waybill.server.warehouses.Catalogs;
+import io.waybill.server.warehouses.Fronts;
+import io.waybill.server.warehouses.OpenWarehouse;
+import io.waybill.server.warehouses.OpenWarehouses;
+import io.waybill.server.warehouses.Rounds;
+import io.waybill.server.warehouses.Secrets;
 import io.waybill.storage.LocalFileIO;
 import io.waybill.storage.PacedPolling;
 import io.waybill.storage.Storage;
@@ -72,8 +76,11 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.io.FileIO;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -101,13 +108,14 @@ public final class Node implements AutoCloseable {
     private final WarehouseSeals seals;
     private final WarehouseSeals archiveSeals;
     private final AccessControl access;
-    private final @Nullable Delegation delegation;
     private final Vertx vertx;
     private final Liveness liveness;
     private final Admission admission;
     private final Router router;
-    private final Catalog catalog;
-    private final HealthScan health;
+    private final Platform platform;
+    private final Secrets secrets;
+    private final OpenWarehouses warehouses;
+    private final Catalogs catalogs;
     private final HealthGauges healthGauges;
     private final Events events;
     private final Metrics metrics = new Metrics();
@@ -119,9 +127,8 @@ public final class Node implements AutoCloseable {
         this.config = config;
         security = new SecurityConfig(config);
         certificates = security.loadCertificates();
-        CredentialsConfig credentials = new CredentialsConfig(config, security.authenticates());
-        Mechanism mechanism =
-                credentials.mechanism(this::deleteForEngine, security.uriOf(config.self()), seams.clock());
+        var _ = new CredentialsConfig(config, security.authenticates()); // To check it before anything is opened.
+        secrets = new Secrets(config.list(Option.SECRETS_KEYS));
         stopDelay = config.duration(Option.STOP_DELAY);
         zone = config.zone();
         Listener.Limits limits = config.limits();
@@ -141,9 +148,6 @@ public final class Node implements AutoCloseable {
         archiveSeals = archive.seals(raft);
         archiveSeals.enforce();
         access = accessControl(ledger);
-        delegation = mechanism != null && access instanceof TokenAccess secured
-                ? new Delegation(ledger, credentials.bounds(), secured.grants(), mechanism, seams.clock())
-                : null;
         vertx = Vertx.builder()
                 .withTransport(new Acceptor(limits))
                 .with(new VertxOptions()
@@ -155,37 +159,37 @@ public final class Node implements AutoCloseable {
         liveness.watchStorage(storageProbe::silence);
         batching = new Batching(storageProbe::requestTime);
         metrics.watch(batching);
-        health = new HealthScan(
-                ledger, config.catalog().warehouses(), halfOfTheCores(), () -> HealthGauges.giveWay(this::commitDelay));
-        healthGauges = new HealthGauges(health);
+        healthGauges = new HealthGauges(this::healthScans);
         ClusterApi cluster =
                 new ClusterApi(config.id(), raft, liveness, security::uriOf, config.backupDirectory(), healthGauges);
 
-        Platform platform = Platform.system(this::commitDelay, metrics.costs()::inherit);
-        catalog = new Catalog(ledger, storage, config.catalog(), platform, this::askOwner);
+        platform = Platform.system(this::commitDelay, metrics.costs()::inherit);
+        WarehouseOpener opener = new WarehouseOpener(
+                config, security, secrets, ledger, access, metrics, halfOfTheCores(), seams.clock());
+        warehouses = openWarehouses(ledger, opener);
+        catalogs = new Catalogs(ledger, warehouses);
         events = new Events(ledger, platform);
-        Function<Request, Reply> atOwner = access.atOwner(metrics.atOwner(catalog::handle));
-        admission = new Admission(atOwner, catalog::isReplay, catalog::hasTurn, new Cores())
+        Function<Request, Reply> atOwner = access.atOwner(metrics.atOwner(catalogs::handle));
+        admission = new Admission(atOwner, catalogs::isReplay, catalogs.asking(Catalog::hasTurn), new Cores())
                 .withLoads(new Loads(ledger, Threads.VIRTUAL, atOwner));
         liveness.watchSpeed(
                 new DryRun(admission::delay, List.of(storageProbe::read, raft::awaitDisk)),
                 raft.membership()::handOver);
-        router =
-                new Router(liveness, catalog::routeOf, admission, raft.messenger(), limits.buffers(), new ReplyCache());
-        metrics.watch(new Gauges(config.id(), cluster::health, raft, catalog, config.dataDirectory(), storageProbe));
+        router = new Router(
+                liveness, catalogs::routeOf, admission, raft.messenger(), limits.buffers(), new ReplyCache());
+        metrics.watch(new Gauges(config.id(), cluster::health, raft, catalogs, config.dataDirectory(), storageProbe));
         metrics.watch(healthGauges);
         metrics.watch(new CertificateGauges(certificates));
         audit = security.auditLog(seams.clock());
         routes = routes(cluster, new SpareKeys(ledger, seams.clock()));
         listener = new Listener(config.id(), routes, cluster.inFrontOf(access.gate()), limits);
         listener.watchStatuses(metrics::countReply);
-        metrics.watchMemory("working", catalog::reservedBytes);
+        metrics.watchMemory("working", catalogs::reservedBytes);
         metrics.watchMemory("buffered", limits.buffers()::used);
         metrics.watchBytesSent("clients", listener::bytesSent);
         metrics.watchBytesSent("nodes", raft.messenger()::bytesSent);
         if (storage instanceof WholeFileIO builtIn) {
             metrics.watchBytesSent("storage", builtIn::bytesWritten);
-            builtIn.watchRequests(metrics.costs()::askedStorage);
         }
     }
 
@@ -256,15 +260,20 @@ public final class Node implements AutoCloseable {
     private List<Route> routes(ClusterApi cluster, SpareKeys spareKeys) {
         List<Route> all = new ArrayList<>();
         Service routed = metrics.atEntry(
-                Admission.atEntry(router::route, catalog::isReplay, new Loops(Threads.nextRounds(vertx)))::enter);
+                Admission.atEntry(router::route, catalogs::isReplay, new Loops(Threads.nextRounds(vertx)))::enter);
         all.addAll(cluster.routes());
         all.addAll(access.routes());
         all.add(Route.of(
                 "GET /v1/events",
                 Route.Access.READER,
-                call -> events.read(call.query(), access.eventsFor(call.principal()), call.abandoned())));
+                call -> events.read(
+                        warehouses.require(call.warehouse()).id(),
+                        call.query(),
+                        access.eventsFor(call.warehouse(), call.principal()),
+                        call.abandoned())));
         Service entry = audit == null ? access.atEntry(routed) : audit.watch(access::atEntry, routed);
-        all.addAll(new IcebergApi(entry, spareKeys, config.client(), config.warehouseNames(), delegation).routes());
+        Fronts fronts = new Fronts(raft, warehouses, config.warehouseNames(), access);
+        all.addAll(new IcebergApi(entry, spareKeys, config.warehouseNames(), fronts).routes());
         Vitals vitals = new Vitals(
                 storageProbe::requestTime, raft.logSyncs(), admission::delay, () -> liveness.weight(config.id()));
         metrics.watch(vitals);
@@ -281,7 +290,7 @@ public final class Node implements AutoCloseable {
                         liveness::owns,
                         raft.messenger())
                 .route());
-        all.addAll(new HealthApi(health, access::readableBy).routes());
+        all.addAll(new HealthApi(id -> warehouses.require(id).health(), access).routes());
         all.addAll(Console.routes());
         all.add(metrics.route());
         all.replaceAll(route -> audit == null ? access.guard(route) : audit.watch(access::guard, route));
@@ -308,9 +317,12 @@ public final class Node implements AutoCloseable {
         readZones();
         liveness.start();
         repeat(NEGOTIATION_PAUSE, this::introduce);
-        Stream.of(Chore.values()).forEach(chore -> repeat(SWEEP_PAUSE, () -> catalog.sweep(chore, liveness::owns)));
+        repeat(OpenWarehouses.REFRESH_PAUSE, warehouses::refresh);
+        Stream.of(Chore.values())
+                .flatMap(chore -> inEachWarehouse(liveness::owns, (catalog, owns) -> catalog.sweep(chore, owns)))
+                .forEach(sweep -> repeat(SWEEP_PAUSE, sweep));
         // The others are about to hand this node's tables back, so it cannot wait for a pause to pass.
-        repeatFromTheStart(() -> catalog.standBy(liveness::isFirstOrNextOwner));
+        inEachWarehouse(liveness::isFirstOrNextOwner, Catalog::standBy).forEach(this::repeatFromTheStart);
         repeatFromTheStart(healthGauges::refresh);
         LOG.info("Node {} listens on {}", config.id(), security.uriOf(config.self()));
     }
@@ -339,15 +351,33 @@ public final class Node implements AutoCloseable {
         });
     }
 
-    private void deleteForEngine(String location) {
-        storage.deleteFile(location);
+    /** The first warehouse's part of some background work, and the others'. */
+    private Stream<Runnable> inEachWarehouse(
+            Predicate<TableIdentifier> routes, BiConsumer<Catalog, Predicate<TableIdentifier>> work) {
+        return Stream.of(
+                () -> work.accept(warehouses.first().catalog(), routes),
+                new Rounds(warehouses, platform, routes, work));
     }
 
-    /** Tells the cluster which formats this node knows, and where it is. */
+    private OpenWarehouses openWarehouses(Ledger ledger, WarehouseOpener opener) {
+        Catalog first = new Catalog(ledger, storage, config.catalog(), platform, this::askOwner);
+        Runnable inProportion = HealthGauges.giveWayInProportion(this::commitDelay);
+        return new OpenWarehouses(
+                ledger,
+                opener.open(WarehouseId.FIRST, config, storage, first, () -> HealthGauges.giveWay(this::commitDelay)),
+                row -> opener.open(row, first, this::askOwner, inProportion));
+    }
+
+    private Stream<HealthScan> healthScans() {
+        return warehouses.stream().map(OpenWarehouse::health);
+    }
+
+    /** Tells the cluster which formats this node knows, where it is, and which keys it has. */
     private void introduce() {
         try {
             Parallel.await(format.negotiate(memberIds()));
             MemberZones.declare(raft, config.id(), zone);
+            secrets.declare(raft, config.id());
         } catch (UnavailableException e) {
             LOG.debug("The cluster's format and this node's zone are left for the next try", e);
         }
@@ -381,10 +411,7 @@ public final class Node implements AutoCloseable {
         carriers.close();
         raft.close();
         archive.close();
-        storage.close();
-        if (delegation != null) {
-            delegation.close();
-        }
+        warehouses.close();
         if (audit != null) {
             audit.close();
         }

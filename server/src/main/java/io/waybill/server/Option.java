@@ -18,6 +18,8 @@ enum Option {
     MEMBERS("members", null),
     WAREHOUSE("warehouse", null),
     WAREHOUSE_NAMES("warehouse.names", ""),
+    /** The first encrypts the storage secrets of warehouses, and any of them decrypts. */
+    SECRETS_KEYS("secrets.keys", ""),
     CHECK_DATA_FILES("check-data-files", "true"),
     CACHE_SIZE("cache.size", Runtime.getRuntime().maxMemory() / 4 + "B"),
     MAX_CHANGES("limits.changes", "4096"),

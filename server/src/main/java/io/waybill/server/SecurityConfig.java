@@ -54,6 +54,10 @@ final class SecurityConfig {
             throw new ConfigException("The setting 'auth.admin-secret' must be %d or more random characters"
                     .formatted(MIN_SECRET_LENGTH));
         }
+        if (config.list(Option.SECRETS_KEYS).stream().anyMatch(key -> key.length() < MIN_SECRET_LENGTH)) {
+            throw new ConfigException(
+                    "Each of the 'secrets.keys' must be %d or more random characters".formatted(MIN_SECRET_LENGTH));
+        }
         if (authenticates() && config.flag(Option.AUTH_OFF)) {
             throw new ConfigException("The setting 'auth.off' contradicts the other 'auth.*' settings");
         }
@@ -125,8 +129,12 @@ final class SecurityConfig {
                         .setKeyCertOptions(certificates.forClients());
     }
 
+    static boolean isSecret(String clientProperty) {
+        return SECRET_PROPERTY.matcher(clientProperty).find();
+    }
+
     private static void requireNoSecret(String property, String value) {
-        if (!value.isEmpty() && SECRET_PROPERTY.matcher(property).find()) {
+        if (!value.isEmpty() && isSecret(property)) {
             throw new ConfigException(
                     "The setting 'client.%s' would hand a secret to every principal, whatever its grants."
                                     .formatted(property)

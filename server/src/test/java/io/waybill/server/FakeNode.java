@@ -13,9 +13,12 @@ import io.waybill.catalog.Request;
 import io.waybill.ledger.Messenger;
 import io.waybill.ledger.UnavailableException;
 import io.waybill.protocol.Keys;
+import io.waybill.protocol.WarehouseId;
+import io.waybill.server.api.Front;
 import io.waybill.server.api.IcebergApi;
 import io.waybill.server.api.WarehouseNames;
 import io.waybill.server.http.Acceptor;
+import io.waybill.server.http.Call;
 import io.waybill.server.http.Gate;
 import io.waybill.server.http.Listener;
 import io.waybill.server.http.Route;
@@ -114,9 +117,8 @@ final class FakeNode implements Messenger, AutoCloseable {
                         router::route,
                         () -> CompletableFuture.completedFuture(
                                 Keys.mint(System.currentTimeMillis(), ThreadLocalRandom.current())),
-                        Map.of("s3.endpoint", "http://127.0.0.1:1"),
                         new WarehouseNames(List.of("s3://warehouse", "s3://süd/wh/"), List.of("prod")),
-                        null)
+                        new OnlyFirst(new Front(WarehouseId.FIRST, Map.of("s3.endpoint", "http://127.0.0.1:1"), null)))
                 .routes());
         routes.add(Route.instant("GET /livez", Route.Access.ANYONE, _ -> Reply.noContent()));
         int port = new Listener(id, routes, (route, call) -> gate.admit(route, call), limits)
@@ -124,6 +126,18 @@ final class FakeNode implements Messenger, AutoCloseable {
         uri = URI.create("http://127.0.0.1:" + port);
         liveness.start();
         members.put(id, this);
+    }
+
+    private record OnlyFirst(Front front) implements Front.Finder {
+        @Override
+        public CompletableFuture<Front> of(WarehouseId id) {
+            return CompletableFuture.completedFuture(front);
+        }
+
+        @Override
+        public Front askedBy(Call call) {
+            return front;
+        }
     }
 
     private CompletableFuture<Void> sync() {

@@ -66,10 +66,6 @@ public final class Events {
         this.watch = new FeedWatch(ledger, platform);
     }
 
-    public Reply read(Map<String, String> parameters, Access access, CompletableFuture<?> abandoned) {
-        return read(WarehouseId.FIRST, parameters, access, abandoned);
-    }
-
     /** @param abandoned completes if the follower hangs up */
     public Reply read(
             WarehouseId warehouse, Map<String, String> parameters, Access access, CompletableFuture<?> abandoned) {

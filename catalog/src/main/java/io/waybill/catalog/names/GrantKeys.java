@@ -4,11 +4,16 @@ import io.waybill.ledger.KeyTag;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Rows;
 import io.waybill.ledger.Unpacker;
+import io.waybill.protocol.WarehouseId;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** Where grants are in the ledger. What they say is the server's business. */
 public final class GrantKeys {
+    /** Comes before a warehouse's id. It is no text in UTF-8, and so no table's name. */
+    private static final byte[] ELSEWHERE = {(byte) 0xFF};
+
     private GrantKeys() {}
 
     /** The row that gets a new value with every change of access. */
@@ -21,10 +26,20 @@ public final class GrantKeys {
     }
 
     /** @param table empty for a namespace's grant */
-    public static byte[] of(String holder, List<String> namespace, String table) {
-        Packer key = heldBy(holder).text(table);
+    public static byte[] of(String holder, WarehouseId warehouse, List<String> namespace, String table) {
+        Packer key = heldBy(holder);
+        if (!warehouse.isFirst()) {
+            key.bytes(ELSEWHERE).fixed(warehouse.value());
+        }
+        key.text(table);
         namespace.forEach(key::text);
         return key.pack();
+    }
+
+    public static WarehouseId warehouseIn(byte[] key) {
+        Unpacker in = afterKind(key);
+        var _ = in.bytes();
+        return Arrays.equals(in.bytes(), ELSEWHERE) ? new WarehouseId(in.fixed()) : WarehouseId.FIRST;
     }
 
     /** Every principal and group that has a grant, at one seek for each. */
@@ -34,13 +49,17 @@ public final class GrantKeys {
         do {
             known = holders.size();
             rows.scan(known == 0 ? all().pack() : heldBy(holders.getLast()).packEnd(), all().packEnd(), (key, _) -> {
-                Unpacker in = new Unpacker(key);
-                var _ = in.raw(all().pack().length);
-                holders.add(in.text());
+                holders.add(afterKind(key).text());
                 return false;
             });
         } while (holders.size() > known);
         return holders;
+    }
+
+    private static Unpacker afterKind(byte[] key) {
+        Unpacker in = new Unpacker(key);
+        var _ = in.raw(all().pack().length);
+        return in;
     }
 
     private static Packer all() {

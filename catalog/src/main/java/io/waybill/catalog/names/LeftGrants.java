@@ -5,11 +5,13 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.waybill.catalog.Caller;
 import io.waybill.catalog.keys.Transaction;
+import io.waybill.catalog.warehouses.WarehouseLedger;
 import io.waybill.ledger.Condition;
 import io.waybill.ledger.KeyTag;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Rows;
 import io.waybill.ledger.Unpacker;
+import io.waybill.protocol.WarehouseId;
 import io.waybill.tables.Refusal;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -42,8 +44,8 @@ public record LeftGrants(Transaction transaction, Name name) {
             return TableIdentifier.of(namespace, table);
         }
 
-        private byte[] grantKey(String holder) {
-            return GrantKeys.of(holder, List.of(namespace.levels()), table);
+        private byte[] grantKey(WarehouseId warehouse, String holder) {
+            return GrantKeys.of(holder, warehouse, List.of(namespace.levels()), table);
         }
 
         @Override
@@ -62,13 +64,13 @@ public record LeftGrants(Transaction transaction, Name name) {
     }
 
     /** The mark on one holder's grant, which may have ended since. */
-    public record Mark(Name name, String holder, String uuid) {
+    public record Mark(WarehouseId warehouse, Name name, String holder, String uuid) {
         public byte[] key() {
             return keyOf(name, holder);
         }
 
         public byte[] grantKey() {
-            return name.grantKey(holder);
+            return name.grantKey(warehouse, holder);
         }
 
         public boolean isStillIn(Transaction transaction) {
@@ -99,7 +101,7 @@ public record LeftGrants(Transaction transaction, Name name) {
         if (transaction.uncheckedRows().get(name.key()) == null) {
             transaction.put(promiseKey(holder), new byte[0]);
         }
-        if (!name.table.isEmpty() && transaction.uncheckedRows().get(name.grantKey(holder)) == null) {
+        if (!name.table.isEmpty() && transaction.uncheckedRows().get(name.grantKey(warehouse(), holder)) == null) {
             LastUsers.strikeOff(transaction, name.ofTable(), holder);
         }
     }
@@ -195,13 +197,13 @@ public record LeftGrants(Transaction transaction, Name name) {
     private @Nullable Mark markOf(String holder) {
         byte[] row = transaction.get(keyOf(name, holder));
         if (row != null) {
-            return new Mark(name, holder, new Unpacker(row).text());
+            return new Mark(warehouse(), name, holder, new Unpacker(row).text());
         }
         // A condition on the grant would pass for one that the change rests on.
         boolean isLeft = !transaction.exists(promiseKey(holder))
                 && !transaction.exists(name.key())
-                && transaction.uncheckedRows().get(name.grantKey(holder)) != null;
-        return isLeft ? new Mark(name, holder, lastUuid()) : null;
+                && transaction.uncheckedRows().get(name.grantKey(warehouse(), holder)) != null;
+        return isLeft ? new Mark(warehouse(), name, holder, lastUuid()) : null;
     }
 
     /** Of the table that had the name last, or empty if none has had it lately. */
@@ -215,9 +217,14 @@ public record LeftGrants(Transaction transaction, Name name) {
 
     private List<String> grantees() {
         Rows rows = transaction.uncheckedRows();
+        WarehouseId warehouse = warehouse();
         return GrantKeys.holders(rows).stream()
-                .filter(holder -> rows.get(name.grantKey(holder)) != null)
+                .filter(holder -> rows.get(name.grantKey(warehouse, holder)) != null)
                 .toList();
+    }
+
+    private WarehouseId warehouse() {
+        return WarehouseLedger.idOf(transaction.uncheckedRows());
     }
 
     private List<String> holdersUnder(Packer prefix) {

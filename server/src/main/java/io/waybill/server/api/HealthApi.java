@@ -8,7 +8,6 @@ import com.google.common.base.Splitter;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Ints;
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.waybill.catalog.Principal;
 import io.waybill.catalog.Reply;
 import io.waybill.catalog.health.HealthScan;
 import io.waybill.catalog.health.Matches;
@@ -16,14 +15,15 @@ import io.waybill.catalog.health.Ranking;
 import io.waybill.catalog.health.TableHealth;
 import io.waybill.protocol.Finding;
 import io.waybill.protocol.Problem;
+import io.waybill.protocol.WarehouseId;
 import io.waybill.server.http.Call;
 import io.waybill.server.http.Rejection;
 import io.waybill.server.http.Route;
+import io.waybill.server.security.AccessControl;
 import io.waybill.tables.files.Parallel;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -44,8 +44,8 @@ public final class HealthApi {
     private static final int MAX_WAIT_SECONDS = 5;
     private static final Map<String, Finding> FINDINGS = Maps.uniqueIndex(List.of(Finding.values()), Finding::label);
 
-    private final HealthScan scan;
-    private final Function<Principal, CompletableFuture<Predicate<TableIdentifier>>> readableBy;
+    private final Function<WarehouseId, HealthScan> scans;
+    private final AccessControl access;
     private final Semaphore turn = new Semaphore(1, true);
 
     private record Page(Namespace namespace, int offset, int limit) {
@@ -57,9 +57,10 @@ public final class HealthApi {
         }
     }
 
-    public HealthApi(HealthScan scan, Function<Principal, CompletableFuture<Predicate<TableIdentifier>>> readableBy) {
-        this.scan = scan;
-        this.readableBy = readableBy;
+    /** @param scans may block, and rejects a warehouse that the cluster lacks */
+    public HealthApi(Function<WarehouseId, HealthScan> scans, AccessControl access) {
+        this.scans = scans;
+        this.access = access;
     }
 
     public List<Route> routes() {
@@ -75,7 +76,8 @@ public final class HealthApi {
         }
         Page page = new Page(call);
         String name = call.query().get("name");
-        Supplier<Predicate<TableIdentifier>> wanted = () -> Parallel.await(readableBy.apply(call.principal()));
+        Supplier<Predicate<TableIdentifier>> wanted = () -> readableBy(call);
+        HealthScan scan = scans.apply(call.warehouse());
         Predicate<TableIdentifier> named = table ->
                 name == null || (table.name().equals(name) && table.namespace().equals(page.namespace));
         Matches found =
@@ -90,7 +92,7 @@ public final class HealthApi {
     private Reply ranking(Call call) {
         Page page = new Page(call);
         Predicate<TableHealth> wanted = wanted(call);
-        Ranking ranking = rank(page.namespace, call.principal());
+        Ranking ranking = rank(page.namespace, call);
 
         ObjectNode body = JsonUtil.mapper()
                 .createObjectNode()
@@ -106,10 +108,15 @@ public final class HealthApi {
         return Reply.json(body);
     }
 
-    private Ranking rank(Namespace namespace, Principal caller) {
-        Predicate<TableIdentifier> readable = Parallel.await(readableBy.apply(caller));
+    private Ranking rank(Namespace namespace, Call call) {
+        HealthScan scan = scans.apply(call.warehouse());
+        Predicate<TableIdentifier> readable = readableBy(call);
         // Grants are looked at again, so that nothing is shown that came after a revocation.
-        return inTurn(() -> scan.rank(namespace, readable)).only(Parallel.await(readableBy.apply(caller)));
+        return inTurn(() -> scan.rank(namespace, readable)).only(readableBy(call));
+    }
+
+    private Predicate<TableIdentifier> readableBy(Call call) {
+        return Parallel.await(access.readableBy(call.warehouse(), call.principal()));
     }
 
     private <T> T inTurn(Supplier<T> work) {

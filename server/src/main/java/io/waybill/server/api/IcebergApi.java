@@ -4,7 +4,6 @@ import static com.google.common.base.Strings.emptyToNull;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.google.common.collect.Lists;
 import io.waybill.catalog.Caller;
 import io.waybill.catalog.Clearance;
 import io.waybill.catalog.Operation;
@@ -27,6 +26,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.util.JsonUtil;
@@ -41,10 +41,9 @@ public final class IcebergApi {
 
     private final Service catalog;
     private final Supplier<CompletableFuture<UUID>> spareKeys;
-    private final Map<String, String> clientProperties;
-    private final WarehouseNames warehouses;
-    private final @Nullable Delegation delegation;
-    private final List<Route> endpoints = Lists.newArrayList(
+    private final WarehouseNames namesOfFirst;
+    private final Front.Finder fronts;
+    private final List<Route> endpoints = List.of(
             route("GET /v1/namespaces", Operation.LIST_NAMESPACES),
             route("POST /v1/namespaces", Operation.CREATE_NAMESPACE),
             route("GET " + NAMESPACE, Operation.LOAD_NAMESPACE),
@@ -87,34 +86,50 @@ public final class IcebergApi {
             route("POST /v1/catalog/properties", Operation.UPDATE_NAMESPACE),
             route("GET /v1/keys/{key}", Operation.LOOK_UP_KEY));
 
-    /**
-     * @param spareKeys mints a key from the ledger's time
-     * @param delegation null if engines bring their own keys to storage
-     */
+    /** @param spareKeys mints a key from the ledger's time */
     public IcebergApi(
             Service catalog,
             Supplier<CompletableFuture<UUID>> spareKeys,
-            Map<String, String> clientProperties,
-            WarehouseNames warehouses,
-            @Nullable Delegation delegation) {
+            WarehouseNames namesOfFirst,
+            Front.Finder fronts) {
         this.catalog = catalog;
         this.spareKeys = spareKeys;
-        this.clientProperties = clientProperties;
-        this.warehouses = warehouses;
-        this.delegation = delegation;
-        if (delegation != null) {
-            endpoints.addAll(delegation.routes(
-                    call -> TableIdentifier.of(namespace(call.variable("namespace")), call.variable("table"))));
-        }
+        this.namesOfFirst = namesOfFirst;
+        this.fronts = fronts;
     }
 
     public List<Route> routes() {
         List<Route> routes = new ArrayList<>(endpoints);
+        Delegation.ENDPOINTS.forEach(endpoint -> routes.add(delegated(endpoint)));
         routes.add(Route.of("GET /v1/config", Access.READER, this::config));
         return routes;
     }
 
+    private Route delegated(String endpoint) {
+        return Route.async(
+                endpoint,
+                Access.READER,
+                call -> fronts.of(call.warehouse()).thenCompose(front -> {
+                    if (front == null
+                            || front.delegation() == null
+                            || !front.delegation().endpoints().contains(endpoint)) {
+                        // As on every other route of a table, a caller without a grant hears of that first.
+                        return catalog.handle(request(Operation.TABLE_EXISTS, call, new UUID(0, 0)))
+                                .thenApply(_ -> Reply.error(
+                                        Problem.NOT_FOUND,
+                                        "This warehouse's credentials.mode has no endpoint " + endpoint));
+                    }
+                    return front.delegation()
+                            .serve(
+                                    endpoint,
+                                    call,
+                                    TableIdentifier.of(namespace(call.variable("namespace")), call.variable("table")));
+                }));
+    }
+
     private Reply config(Call call) {
+        Front front = fronts.askedBy(call);
+        Delegation delegation = front.delegation();
         ObjectNode config = JsonUtil.mapper().createObjectNode();
         // Reports would be dropped, and a stock client sends one for every commit and scan.
         ObjectNode defaults = config.putObject("defaults")
@@ -123,12 +138,17 @@ public final class IcebergApi {
         if (delegation != null) {
             delegation.clientDefaults().forEach(defaults::put);
         }
-        clientProperties.forEach(defaults::put);
-        warehouses.overridesFor(call).forEach(config.putObject("overrides")::put);
+        front.clientProperties().forEach(defaults::put);
+        (front.id().isFirst()
+                        ? namesOfFirst.overridesFor(call)
+                        : Map.of(Call.PREFIX, front.id().prefix()))
+                .forEach(config.putObject("overrides")::put);
         config.put("idempotency-key-lifetime", Ledger.KEY_LIFETIME.toString());
         ArrayNode listed = config.putArray("endpoints");
-        endpoints.forEach(
-                route -> listed.add(route.method() + " " + route.path().replace("/v1/", "/v1/{prefix}/")));
+        Stream.concat(
+                        endpoints.stream().map(route -> route.method() + " " + route.path()),
+                        delegation == null ? Stream.empty() : delegation.endpoints().stream())
+                .forEach(endpoint -> listed.add(endpoint.replace("/v1/", "/v1/{prefix}/")));
         return Reply.json(config).with("Cache-Control", "no-store");
     }
 
@@ -139,8 +159,15 @@ public final class IcebergApi {
                 access,
                 call -> spareKey(operation, call).thenCompose(key -> {
                     Request request = request(operation, call, key);
-                    return delegation == null ? catalog.handle(request) : delegation.handle(call, request, catalog);
+                    return Delegation.isAskedFor(call, operation) ? withAccess(call, request) : catalog.handle(request);
                 }));
+    }
+
+    private CompletableFuture<Reply> withAccess(Call call, Request request) {
+        return fronts.of(call.warehouse())
+                .thenCompose(front -> front == null || front.delegation() == null
+                        ? catalog.handle(request)
+                        : front.delegation().handle(call, request, catalog));
     }
 
     /** Minting may wait for the ledger, and a node that is catching up should forward what it can meanwhile. */

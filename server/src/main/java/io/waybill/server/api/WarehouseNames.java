@@ -2,6 +2,8 @@ package io.waybill.server.api;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
+import io.waybill.catalog.warehouses.WarehouseRow;
 import io.waybill.protocol.Headers;
 import io.waybill.protocol.Problem;
 import io.waybill.server.http.Call;
@@ -16,32 +18,37 @@ import org.apache.iceberg.util.LocationUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a client's {@code warehouse} may be. Every value means this whole catalog. A location after the first also says where the
+ * The values of a client's {@code warehouse} that mean the first warehouse. A location after the first also says where the
  * client's new tables must go, so the client is told to repeat it in {@link Headers#LOCATION}.
  */
 public record WarehouseNames(List<String> locations, List<String> aliases) {
     /** The clients that send the headers which {@code /v1/config} gives them. Waybill's for Java shows only as the first. */
     private static final Pattern SENDS_HEADERS = Pattern.compile("Apache-HttpClient/5|Apache Iceberg |PyIceberg[ /]");
 
-    /** The settings that a client must take over, or a refusal. */
+    public boolean include(String warehouse) {
+        return isPlain(warehouse) || indexOf(warehouse) >= 0;
+    }
+
+    /** For a name that is no warehouse's, and a caller that may know the first one's locations. */
+    public Rejection unknown(String warehouse) {
+        return new Rejection(
+                Problem.NO_SUCH_WAREHOUSE,
+                "This catalog is not the warehouse '%s'. Leave the client's 'warehouse' unset, or use one of %s or a name from `waybill warehouse list`"
+                        .formatted(
+                                warehouse,
+                                Stream.concat(locations.stream(), aliases.stream())
+                                        .toList()));
+    }
+
+    /** The settings that a client of the first warehouse must take over, or a refusal. */
     Map<String, String> overridesFor(Call call) {
         String warehouse = call.query().getOrDefault("warehouse", "");
-        List<String> plain = Stream.concat(locations.stream().limit(1), aliases.stream())
-                .map(WarehouseNames::canonical)
-                .toList();
-        if (warehouse.isEmpty() || plain.contains(canonical(warehouse))) {
+        if (isPlain(warehouse)) {
             return Map.of();
         }
-        int index = Lists.transform(locations, WarehouseNames::canonical).indexOf(canonical(warehouse));
+        int index = indexOf(warehouse);
         if (index < 0) {
-            // Otherwise a job that means another catalog would write to this one.
-            throw new Rejection(
-                    Problem.NO_SUCH_WAREHOUSE,
-                    "This catalog is not the warehouse '%s'. Leave the client's 'warehouse' unset, or use one of %s"
-                            .formatted(
-                                    warehouse,
-                                    Stream.concat(locations.stream(), aliases.stream())
-                                            .toList()));
+            throw unknown(warehouse);
         }
         if (Stream.of("User-Agent", "X-Client-Version")
                 .noneMatch(name -> SENDS_HEADERS.matcher(call.header(name, "")).lookingAt())) {
@@ -60,6 +67,20 @@ public record WarehouseNames(List<String> locations, List<String> aliases) {
         } catch (IllegalArgumentException _) {
             throw new Rejection(Problem.BAD_REQUEST, Headers.LOCATION + " must be URL-encoded");
         }
+    }
+
+    private boolean isPlain(String warehouse) {
+        return warehouse.isEmpty()
+                || Streams.concat(
+                                Stream.of(WarehouseRow.FIRST),
+                                locations.stream().limit(1),
+                                aliases.stream())
+                        .map(WarehouseNames::canonical)
+                        .anyMatch(canonical(warehouse)::equals);
+    }
+
+    private int indexOf(String warehouse) {
+        return Lists.transform(locations, WarehouseNames::canonical).indexOf(canonical(warehouse));
     }
 
     private static String canonical(String warehouse) {

@@ -1,5 +1,6 @@
 package io.waybill.server.credentials;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 
@@ -9,7 +10,6 @@ import com.fasterxml.jackson.core.filter.JsonPointerBasedFilter;
 import com.fasterxml.jackson.core.filter.TokenFilter.Inclusion;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Throwables;
-import com.google.common.collect.Lists;
 import io.waybill.catalog.Operation;
 import io.waybill.catalog.Principal;
 import io.waybill.catalog.Reply;
@@ -24,11 +24,10 @@ import io.waybill.protocol.Problem;
 import io.waybill.server.api.Service;
 import io.waybill.server.http.Call;
 import io.waybill.server.http.Rejection;
-import io.waybill.server.http.Route;
-import io.waybill.server.http.Route.Access;
 import io.waybill.server.http.Threads;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.gzip.ExtendedObject;
+import io.waybill.tables.memory.SharedCaches;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -42,6 +41,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -61,6 +61,12 @@ public final class Delegation implements AutoCloseable {
 
     private static final String IF_NONE_MATCH = "if-none-match";
     private static final String TABLE = "/v1/namespaces/{namespace}/tables/{table}";
+    private static final String CREDENTIALS = "GET " + TABLE + "/credentials";
+    private static final String POST = "POST " + TABLE + "/";
+
+    /** Those of any mechanism. */
+    public static final List<String> ENDPOINTS = List.of(CREDENTIALS, POST + Signing.SIGN, POST + Signing.DELETE);
+
     private static final Set<Operation> SHOW_A_TABLE =
             Set.of(Operation.LOAD_TABLE, Operation.CREATE_TABLE, Operation.REGISTER_TABLE);
     private static final DirectoryFinder.Found NOWHERE =
@@ -76,13 +82,22 @@ public final class Delegation implements AutoCloseable {
     private final DirectoryFinder finder;
     private final Mechanism mechanism;
     private final InstantSource clock;
+    private final List<String> endpoints;
 
     public Delegation(
-            Ledger ledger, TableDirectories.Bounds bounds, Grants grants, Mechanism mechanism, InstantSource clock) {
+            Ledger ledger,
+            TableDirectories.Bounds bounds,
+            Grants grants,
+            Mechanism mechanism,
+            SharedCaches caches,
+            InstantSource clock) {
         this.grants = grants;
-        this.finder = new DirectoryFinder(ledger, bounds);
+        this.finder = new DirectoryFinder(ledger, bounds, caches);
         this.mechanism = mechanism;
         this.clock = clock;
+        this.endpoints = ENDPOINTS.stream()
+                .filter(it -> it.equals(CREDENTIALS) || mechanism.posts().containsKey(it.substring(POST.length())))
+                .toList();
     }
 
     /** The first makes stock clients ask unless they are told not to. The second tells Waybill's own that they can. */
@@ -90,33 +105,33 @@ public final class Delegation implements AutoCloseable {
         return Map.of("header." + HEADER, mechanism.name(), "waybill.access-delegation", mechanism.name());
     }
 
-    /** @param tableOf reads the table's name from a call's path */
-    public List<Route> routes(Function<Call, TableIdentifier> tableOf) {
-        List<Route> routes = Lists.newArrayList(Route.async(
-                "GET " + TABLE + "/credentials",
-                Access.READER,
-                call -> serve(
-                        permitByGrants(new Asker(call.principal(), call.query()), tableOf.apply(call)),
-                        permit -> mechanism.handOut(permit).thenApply(Handout::alone))));
-        mechanism
-                .posts()
-                .forEach((path, handler) -> routes.add(Route.async(
-                        "POST " + TABLE + "/" + path,
-                        Access.READER,
-                        call -> serve(
-                                Signing.identityIn(call)
-                                        .thenCompose(identity -> permitToSign(
-                                                new Asker(call.principal(), identity), tableOf.apply(call))),
-                                permit -> supplyAsync(() -> handler.apply(call, permit), Threads.VIRTUAL)))));
-        return routes;
+    /** Those of {@link #ENDPOINTS} that its mechanism has. */
+    public List<String> endpoints() {
+        return endpoints;
     }
 
-    /** Has the catalog serve a request, and adds access to the reply if the call asks for that. */
-    public CompletableFuture<Reply> handle(Call call, Request request, Service catalog) {
-        if (!SHOW_A_TABLE.contains(request.operation())
-                || call.header(HEADER, "none").equalsIgnoreCase("none")) {
-            return catalog.handle(request);
+    /** Serves one of its {@link #endpoints}. */
+    public CompletableFuture<Reply> serve(String endpoint, Call call, TableIdentifier table) {
+        if (endpoint.equals(CREDENTIALS)) {
+            return serve(
+                    permitByGrants(new Asker(call.principal(), call.query()), table),
+                    permit -> mechanism.handOut(permit).thenApply(Handout::alone));
         }
+        BiFunction<Call, Permit, Reply> handler =
+                requireNonNull(mechanism.posts().get(endpoint.substring(POST.length())));
+        return serve(
+                Signing.identityIn(call)
+                        .thenCompose(identity -> permitToSign(new Asker(call.principal(), identity), table)),
+                permit -> supplyAsync(() -> handler.apply(call, permit), Threads.VIRTUAL));
+    }
+
+    /** Whether a call asks for access to the table that its reply shows. */
+    public static boolean isAskedFor(Call call, Operation operation) {
+        return SHOW_A_TABLE.contains(operation) && !call.header(HEADER, "none").equalsIgnoreCase("none");
+    }
+
+    /** Has the catalog serve a request that {@linkplain #isAskedFor asks for access}, and adds that to the reply. */
+    public CompletableFuture<Reply> handle(Call call, Request request, Service catalog) {
         return request.operation() == Operation.LOAD_TABLE
                 ? load(request, catalog)
                 : catalog.handle(request.with(Map.of(TableReads.DEFINITION, "true")))

@@ -20,6 +20,7 @@ import io.waybill.catalog.tables.TableReads;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Rows;
 import io.waybill.server.http.Threads;
+import io.waybill.tables.memory.SharedCaches;
 import io.waybill.tables.state.Definition;
 import io.waybill.tables.state.Head;
 import java.time.Duration;
@@ -47,15 +48,7 @@ final class DirectoryFinder {
 
     private final Ledger ledger;
     private final TableDirectories.Bounds bounds;
-    private final Cache<String, Found> byDefinition = Caffeine.newBuilder()
-            .expireAfterWrite(MAX_AGE)
-            .maximumWeight(Runtime.getRuntime().maxMemory() / 128)
-            .weigher((String _, Found found) -> 384
-                    + found.directories().readable().stream()
-                            .mapToInt(it -> 64 + it.length())
-                            .sum())
-            .executor(Runnable::run)
-            .build();
+    private final SharedCaches.Part<String, Found> byDefinition;
 
     /** The ledger has no row that leads from a table to its name. Each of these is checked before it is used. */
     private final Cache<Long, TableIdentifier> newNames =
@@ -67,7 +60,19 @@ final class DirectoryFinder {
         }
     }
 
-    DirectoryFinder(Ledger ledger, TableDirectories.Bounds bounds) {
+    DirectoryFinder(Ledger ledger, TableDirectories.Bounds bounds, SharedCaches caches) {
+        this.byDefinition = caches.of(
+                "directories",
+                () -> Caffeine.newBuilder()
+                        .expireAfterWrite(MAX_AGE)
+                        .maximumWeight(Runtime.getRuntime().maxMemory() / 128)
+                        .weigher((Object _, Found found) -> 384
+                                + found.directories().readable().stream()
+                                        .mapToInt(it -> 64 + it.length())
+                                        .sum())
+                        .executor(Runnable::run)
+                        .build()
+                        .asMap());
         this.ledger = ledger;
         this.bounds = bounds;
     }
@@ -77,7 +82,7 @@ final class DirectoryFinder {
      * @param staged a location that counts only if it is kept for a staged table of this name
      */
     CompletableFuture<Found> find(TableIdentifier name, @Nullable String definition, @Nullable String staged) {
-        Found known = definition == null ? null : byDefinition.getIfPresent(definition);
+        Found known = definition == null ? null : byDefinition.get(definition);
         return known != null ? completedFuture(known) : synced(rows -> read(rows, name, definition, staged));
     }
 
@@ -165,7 +170,7 @@ final class DirectoryFinder {
         boolean managed =
                 Drills.forbidDeletion(ledger, Managed.in(name.namespace(), rows).collects(tableId));
         String definition = TableReads.definitionOf(rows, tableId, requireNonNull(Head.read(rows, tableId)), managed);
-        return byDefinition.get(
+        return byDefinition.computeIfAbsent(
                 definition,
                 _ -> new Found(placement.uuid(), TableDirectories.of(rows, tableId, managed, bounds), false));
     }

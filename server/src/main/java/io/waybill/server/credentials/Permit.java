@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import io.waybill.catalog.Principal;
 import io.waybill.catalog.names.Managed;
 import io.waybill.catalog.names.TableDirectories;
+import io.waybill.protocol.WarehouseId;
 import java.util.List;
 import java.util.Map;
 import org.apache.iceberg.catalog.TableIdentifier;
@@ -64,9 +65,10 @@ record Permit(
     }
 
     /** The path of one of the table's endpoints, relative to the catalog's URI. */
-    String endpoint(String name) {
-        return "v1/namespaces/%s/tables/%s/%s%s"
+    String endpoint(WarehouseId warehouse, String name) {
+        return "%snamespaces/%s/tables/%s/%s%s"
                 .formatted(
+                        warehouse.path(),
                         encode(String.join("\u001f", table.namespace().levels())),
                         encode(table.name()),
                         name,

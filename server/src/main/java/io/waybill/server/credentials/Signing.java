@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.supplyAsync;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.waybill.catalog.Reply;
 import io.waybill.protocol.Problem;
@@ -14,6 +13,7 @@ import io.waybill.server.http.Threads;
 import io.waybill.storage.s3.EngineSigner;
 import io.waybill.storage.s3.EngineSigner.Signed;
 import io.waybill.tables.Refusal;
+import io.waybill.tables.memory.SharedCaches;
 import java.net.URI;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -31,6 +31,9 @@ import org.apache.iceberg.util.JsonUtil;
  * engine holds no keys at all, and every request is judged by the grants and directories of that moment.
  */
 public final class Signing extends Mechanism {
+    static final String SIGN = "sign";
+    static final String DELETE = "sign/delete/{bucket}";
+
     /** Room for a batch of 1,000 keys of the greatest length. */
     private static final int MAX_BODY_BYTES = 2 << 20;
 
@@ -46,13 +49,23 @@ public final class Signing extends Mechanism {
     private final Terms terms;
     private final URI self;
     private final InstantSource clock;
-    private final Cache<Permit, Handout> handouts = Caffeine.newBuilder()
-            .maximumSize(Runtime.getRuntime().maxMemory() / 64 / BYTES_PER_HANDOUT)
-            .executor(Runnable::run)
-            .build();
+    private final SharedCaches.Part<Permit, Handout> handouts;
 
     /** @param self this node's address */
-    public Signing(EngineSigner signer, Consumer<String> deleteFile, Terms terms, URI self, InstantSource clock) {
+    public Signing(
+            EngineSigner signer,
+            Consumer<String> deleteFile,
+            Terms terms,
+            URI self,
+            SharedCaches caches,
+            InstantSource clock) {
+        this.handouts = caches.of(
+                "handouts",
+                () -> Caffeine.newBuilder()
+                        .maximumSize(Runtime.getRuntime().maxMemory() / 64 / BYTES_PER_HANDOUT)
+                        .executor(Runnable::run)
+                        .<Object, Handout>build()
+                        .asMap());
         this.signer = signer;
         this.deletions = new BatchDelete(deleteFile);
         this.terms = terms;
@@ -67,7 +80,7 @@ public final class Signing extends Mechanism {
 
     @Override
     Map<String, String> referral(Permit permit) {
-        String endpoint = permit.endpoint("sign");
+        String endpoint = permit.endpoint(terms.warehouse(), SIGN);
         Map<String, String> config = new HashMap<>(permit.clientConfig());
         config.put("s3.remote-signing-enabled", "true");
         // Iceberg 1.10 and PyIceberg know only the second name. From 1.13 on it reads neither, and echoes the identity.
@@ -80,7 +93,7 @@ public final class Signing extends Mechanism {
 
     @Override
     CompletableFuture<Handout> handOut(Permit permit) {
-        return completedFuture(handouts.get(
+        return completedFuture(handouts.computeIfAbsent(
                 permit,
                 _ -> Handout.of(
                         referral(permit),
@@ -93,9 +106,9 @@ public final class Signing extends Mechanism {
     @Override
     Map<String, BiFunction<Call, Permit, Reply>> posts() {
         return Map.of(
-                "sign",
+                SIGN,
                 this::sign,
-                "sign/delete/{bucket}",
+                DELETE,
                 (call, permit) -> deletions.serve(
                         permit, call.variable("bucket"), requireSmall(call).body()));
     }
@@ -140,7 +153,7 @@ public final class Signing extends Mechanism {
         Matcher prefix = PATH_PREFIX.matcher(call.header("X-Forwarded-Prefix", ""));
         return new Signed(
                 scheme + "://" + call.header("Host", self.getAuthority()) + (prefix.matches() ? prefix.group(1) : "")
-                        + "/" + permit.endpoint("sign/delete/" + Permit.encode(request.bucket())),
+                        + "/" + permit.endpoint(terms.warehouse(), "sign/delete/" + Permit.encode(request.bucket())),
                 Map.of("authorization", "Bearer " + call.credentials("Bearer")));
     }
 

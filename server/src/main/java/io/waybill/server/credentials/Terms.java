@@ -1,5 +1,6 @@
 package io.waybill.server.credentials;
 
+import io.waybill.protocol.WarehouseId;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -7,11 +8,12 @@ import org.apache.iceberg.catalog.Namespace;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The node's settings for the access that it delegates.
+ * A warehouse's settings for the access that it delegates.
  *
  * @param nodesKey the KMS key under which the nodes write manifests and metadata files, if any
  */
 public record Terms(
+        WarehouseId warehouse,
         Duration lifetime,
         NamespaceSetting roles,
         NamespaceSetting kmsKeys,

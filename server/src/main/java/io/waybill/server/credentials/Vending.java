@@ -2,9 +2,9 @@ package io.waybill.server.credentials;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Strings;
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.RateLimiter;
 import io.waybill.catalog.Reply;
@@ -16,6 +16,7 @@ import io.waybill.server.http.Call;
 import io.waybill.server.http.Threads;
 import io.waybill.storage.s3.Sts;
 import io.waybill.tables.Refusal;
+import io.waybill.tables.memory.SharedCaches;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -25,7 +26,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import org.apache.iceberg.catalog.Namespace;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -44,13 +47,14 @@ public final class Vending extends Mechanism {
     private static final int BYTES_PER_ENTRY = 3 << 10;
     private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(1);
 
-    private final Sts sts;
+    private final Supplier<Sts> sts;
+    private final AtomicBoolean hasClient = new AtomicBoolean();
     private final @Nullable Signing forAppenders;
     private final Terms terms;
     private final InstantSource clock;
     private final Semaphore waiting = new Semaphore(MAX_WAITING);
     private final RateLimiter warnings = RateLimiter.create(1);
-    private final Cache<Permit, Slot> cache;
+    private final SharedCaches.Part<Permit, Slot> cache;
 
     /** One permit's keys, and its one call to STS at a time. The cache only bounds memory: freshness is judged here. */
     private final class Slot {
@@ -82,17 +86,31 @@ public final class Vending extends Mechanism {
         }
     }
 
-    /** @param forAppenders null to give appenders keys that write */
-    public Vending(Sts sts, @Nullable Signing forAppenders, Terms terms, InstantSource clock) {
-        this.sts = sts;
+    /**
+     * @param sts is asked once, when the first keys are wanted, since a client is too large to make for every idle warehouse
+     * @param forAppenders null to give appenders keys that write
+     */
+    public Vending(
+            Supplier<Sts> sts, @Nullable Signing forAppenders, Terms terms, SharedCaches caches, InstantSource clock) {
+        this.sts = Suppliers.memoize(() -> {
+            Sts client = sts.get();
+            hasClient.set(true);
+            return client;
+        });
+        if (terms.warehouse().isFirst()) {
+            var _ = this.sts.get(); // So that a wrong setting stops the node's start.
+        }
         this.forAppenders = forAppenders;
         this.terms = terms;
         this.clock = clock;
-        this.cache = Caffeine.newBuilder()
-                .maximumSize(Runtime.getRuntime().maxMemory() / 16 / BYTES_PER_ENTRY)
-                .expireAfterAccess(terms.lifetime())
-                .executor(Runnable::run)
-                .build();
+        this.cache = caches.of(
+                "keys",
+                () -> Caffeine.newBuilder()
+                        .maximumSize(Runtime.getRuntime().maxMemory() / 16 / BYTES_PER_ENTRY)
+                        .expireAfterAccess(terms.lifetime())
+                        .executor(Runnable::run)
+                        .<Object, Slot>build()
+                        .asMap());
     }
 
     @Override
@@ -102,12 +120,12 @@ public final class Vending extends Mechanism {
 
     @Override
     Map<String, String> referral(Permit permit) {
-        return Map.of("client.refresh-credentials-endpoint", permit.endpoint("credentials"));
+        return Map.of("client.refresh-credentials-endpoint", permit.endpoint(terms.warehouse(), "credentials"));
     }
 
     @Override
     CompletableFuture<Handout> handOut(Permit permit) {
-        return cache.get(permit, _ -> new Slot()).get(permit);
+        return cache.computeIfAbsent(permit, _ -> new Slot()).get(permit);
     }
 
     /** Nobody else gets a signature, since that is the nodes' own and no role limits it. */
@@ -127,7 +145,9 @@ public final class Vending extends Mechanism {
 
     @Override
     public void close() {
-        sts.close();
+        if (hasClient.get()) {
+            sts.get().close();
+        }
     }
 
     private Handout attempt(Permit permit) {
@@ -157,7 +177,7 @@ public final class Vending extends Mechanism {
         Signing signing = permit.privilege() == Privilege.APPEND ? forAppenders : null;
         String policy = SessionPolicy.of(
                 signing == null ? permit : permit.readOnly(), role == null ? "aws" : partitionOf(role), kmsKeys);
-        Sts.Keys keys = sts.assumeRole(role, permit.principal().name(), policy, terms.lifetime());
+        Sts.Keys keys = sts.get().assumeRole(role, permit.principal().name(), policy, terms.lifetime());
         Map<String, String> config = new HashMap<>(referral(permit));
         config.putAll(signing == null ? permit.clientConfig() : signing.referral(permit));
         config.put("s3.access-key-id", keys.id());

@@ -19,11 +19,13 @@ public record Route(String method, String path, Access access, Function<Call, Co
     /** Who may call a route on a cluster with authentication. */
     public enum Access {
         ANYONE,
-        /** Any principal that holds a grant. */
+        /** Any principal that holds a grant in the warehouse that the path names. */
         READER,
         /** Any principal, where a wrong refusal could make the client delete files that a commit made live. */
         WRITER,
-        /** A principal with an admin grant on the whole catalog. */
+        /** A principal with an admin grant on the whole warehouse that the path names. */
+        WAREHOUSE_ADMIN,
+        /** A principal with an admin grant on the whole of the first warehouse, which makes it an admin of the cluster. */
         ADMIN
     }
 

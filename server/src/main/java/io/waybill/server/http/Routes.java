@@ -4,6 +4,8 @@ import static java.util.stream.Collectors.groupingBy;
 
 import com.google.common.base.Splitter;
 import io.waybill.protocol.Problem;
+import io.waybill.protocol.WarehouseId;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,6 +52,21 @@ final class Routes {
 
     Match match(String method, String path, boolean plusIsSpace) {
         List<String> segments = SEGMENTS.splitToList(path);
+        if (segments.size() > 3 && segments.get(1).equals("v1") && isPrefix(segments.get(2))) {
+            List<String> rest = new ArrayList<>(segments);
+            String prefix = rest.remove(2);
+            Match match = match(method, path, rest, plusIsSpace);
+            match.variables.put(Call.PREFIX, prefix);
+            return match;
+        }
+        return match(method, path, segments, plusIsSpace);
+    }
+
+    private static boolean isPrefix(String segment) {
+        return !segment.isEmpty() && WarehouseId.ofPrefix(segment) != null;
+    }
+
+    private Match match(String method, String path, List<String> segments, boolean plusIsSpace) {
         for (Template template : byLength.getOrDefault(segments.size(), List.of())) {
             if (template.route().method().equals(method) && template.matches(segments)) {
                 return template.bind(segments, plusIsSpace);

@@ -11,11 +11,11 @@ import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
 import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.core.instrument.binder.system.UptimeMetrics;
-import io.waybill.catalog.Catalog;
 import io.waybill.ledger.raft.LogSyncs;
 import io.waybill.ledger.raft.RaftLedger;
 import io.waybill.ledger.raft.RaftStatus;
 import io.waybill.ledger.store.Store;
+import io.waybill.server.warehouses.Catalogs;
 import io.waybill.tables.Invariant;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -24,7 +24,7 @@ import java.util.function.Supplier;
 
 /** The state of a node's log, store, catalog, disk and JVM, read at each scrape. */
 public record Gauges(
-        String self, Supplier<RaftStatus> health, RaftLedger ledger, Catalog catalog, Path data, StorageProbe storage)
+        String self, Supplier<RaftStatus> health, RaftLedger ledger, Catalogs catalog, Path data, StorageProbe storage)
         implements MeterBinder {
     @Override
     public void bindTo(MeterRegistry to) {
@@ -69,7 +69,7 @@ public record Gauges(
         FunctionTimer.builder("waybill.log.sync", ledger.logSyncs(), LogSyncs::count, LogSyncs::totalNanos, NANOSECONDS)
                 .description("Writing and syncing a batch of log entries")
                 .register(to);
-        FunctionCounter.builder("waybill.commits.rebased", catalog, Catalog::rebasedCommits)
+        FunctionCounter.builder("waybill.commits.rebased", catalog, Catalogs::rebasedCommits)
                 .description("Commits that landed on a newer snapshot than their writers saw")
                 .register(to);
         FunctionCounter.builder("waybill.invariants.broken", catalog, _ -> Invariant.brokenCount())

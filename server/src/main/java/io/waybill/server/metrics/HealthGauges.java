@@ -1,5 +1,6 @@
 package io.waybill.server.metrics;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.micrometer.core.instrument.Gauge;
@@ -13,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,17 +27,19 @@ public final class HealthGauges implements MeterBinder {
     private static final Logger LOG = LoggerFactory.getLogger(HealthGauges.class);
     private static final List<Finding> FINDINGS = List.of(Finding.values());
     private static final Duration PAUSE = Duration.ofSeconds(2);
+    private static final int PAUSE_PER_WORK = 50;
     private static final Duration NOTABLE_DELAY = Duration.ofMillis(10);
 
     /** Histories grow fastest in an overload, so even one of hours must not silence the alerts. */
     private static final int MOST_PAUSES = 30;
 
-    private final HealthScan scan;
+    private final Supplier<Stream<HealthScan>> scans;
     private volatile Map<Finding, Number> tables = Map.of();
     private volatile Map<Finding, Number> worstScores = Map.of();
 
-    public HealthGauges(HealthScan scan) {
-        this.scan = scan;
+    /** @param scans one for each warehouse */
+    public HealthGauges(Supplier<Stream<HealthScan>> scans) {
+        this.scans = scans;
     }
 
     /** Comes before each few hundred tables of a refresh. It spreads the work out, and holds it while commits wait for cores. */
@@ -46,9 +50,26 @@ public final class HealthGauges implements MeterBinder {
         } while (++pauses < MOST_PAUSES && commitDelay.get().compareTo(NOTABLE_DELAY) > 0);
     }
 
+    /**
+     * The same for the warehouses after the first, which may be many and small. It waits in proportion to the work since its last
+     * wait, so a warehouse of two tables costs no pause of seconds.
+     */
+    public static Runnable giveWayInProportion(Supplier<Duration> commitDelay) {
+        Stopwatch working = Stopwatch.createStarted();
+        return () -> {
+            Duration owed = working.elapsed().multipliedBy(PAUSE_PER_WORK);
+            if (owed.compareTo(PAUSE) >= 0) {
+                giveWay(commitDelay);
+                working.reset().start();
+            }
+        };
+    }
+
     public void refresh() {
         try {
-            Ranking ranking = scan.rankInBackground();
+            Ranking ranking = new Ranking(scans.get()
+                    .flatMap(scan -> scan.rankInBackground().tables().stream())
+                    .toList());
             tables = Maps.toMap(FINDINGS, ranking::count);
             worstScores = Maps.toMap(FINDINGS, ranking::worstScore);
         } catch (UnavailableException e) {

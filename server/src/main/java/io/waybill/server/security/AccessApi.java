@@ -17,10 +17,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.apache.iceberg.util.JsonUtil;
 import org.jspecify.annotations.Nullable;
 
-/** Principals and groups, which the catalog's admins manage, and grants, which each scope's admins manage. */
+/** Principals and groups, which the admins of their warehouse or of the cluster manage, and grants, which each scope's admins manage. */
 record AccessApi(RuleBook rules, RuleEditor editor) {
     static final int MAX_BODY_BYTES = 64 << 10;
 
@@ -28,26 +29,61 @@ record AccessApi(RuleBook rules, RuleEditor editor) {
 
     List<Route> routes() {
         return List.of(
-                Route.admin(
-                        "GET /v1/admin/principals",
-                        call -> Page.ifAsked(
-                                call,
-                                "principals",
-                                rules.current().join().accounts().keySet().stream()
-                                        .map(TextNode::valueOf))),
-                Route.admin("POST /v1/admin/principals", this::add),
-                Route.admin("POST /v1/admin/principals/{name}/secret", this::rotate),
-                Route.admin("DELETE /v1/admin/principals/{name}", this::remove),
-                Route.admin("GET /v1/admin/groups", this::memberships),
-                Route.admin("POST /v1/admin/groups/{name}/members", this::join),
-                Route.admin("DELETE /v1/admin/groups/{name}/members/{member}", this::leave),
+                own("GET /v1/admin/principals", this::principals),
+                own("POST /v1/admin/principals", this::add),
+                own("POST /v1/admin/principals/{name}/secret", this::rotate),
+                own("DELETE /v1/admin/principals/{name}", this::remove),
+                own("GET /v1/admin/groups", this::memberships),
+                own("POST /v1/admin/groups/{name}/members", this::join),
+                own("DELETE /v1/admin/groups/{name}/members/{member}", this::leave),
                 Route.admin("GET /v1/admin/grants", this::grants).openTo(Access.READER),
                 Route.admin("POST /v1/admin/grants", this::set).openTo(Access.READER));
     }
 
+    private static Route own(String endpoint, Function<Call, @Nullable JsonNode> handler) {
+        return Route.admin(endpoint, handler).openTo(Access.WAREHOUSE_ADMIN);
+    }
+
+    private RuleEditor editorFor(Call call) {
+        return editor.in(call.warehouse());
+    }
+
+    /** The name of the call's warehouse, or empty for the first. */
+    private String warehouseOf(Call call) {
+        if (!call.warehouse().isFirst()) {
+            var _ = rules.current().join();
+        }
+        return editorFor(call).nameOfWarehouse();
+    }
+
+    private JsonNode principals(Call call) {
+        return Page.ifAsked(
+                call,
+                "principals",
+                rules.current().join().accounts().values().stream()
+                        .filter(account -> account.warehouse().equals(call.warehouse()))
+                        .map(account -> TextNode.valueOf(account.name())));
+    }
+
     private JsonNode add(Call call) {
-        String name = requireName("principal", call.field("name"));
-        return newSecret(name, secret -> editor.add(call.principal(), name, secret));
+        String name = fullName("principal", call, call.field("name"));
+        return newSecret(name, secret -> editorFor(call).add(call.principal(), name, secret));
+    }
+
+    private String fullName(String kind, Call call, String given) {
+        String warehouse = warehouseOf(call);
+        return OwnNames.in(warehouse, requireName(kind, OwnNames.within(warehouse, given)));
+    }
+
+    /** The principal or group in the path. A warehouse's admins reach only its own. */
+    private String nameIn(Call call) {
+        String warehouse = warehouseOf(call);
+        String name = OwnNames.in(warehouse, call.variable("name"));
+        checkArgument(
+                warehouse.isEmpty() || OwnNames.warehouseIn(name).equals(warehouse),
+                "There is no principal '%s'",
+                name);
+        return name;
     }
 
     private static String requireName(String kind, String name) {
@@ -57,8 +93,8 @@ record AccessApi(RuleBook rules, RuleEditor editor) {
     }
 
     private JsonNode rotate(Call call) {
-        String name = call.variable("name");
-        return newSecret(name, secret -> editor.rotate(call.principal(), name, secret));
+        String name = nameIn(call);
+        return newSecret(name, secret -> editorFor(call).rotate(call.principal(), name, secret));
     }
 
     private static JsonNode newSecret(String name, Consumer<HashCode> store) {
@@ -70,15 +106,17 @@ record AccessApi(RuleBook rules, RuleEditor editor) {
     }
 
     private @Nullable JsonNode remove(Call call) {
-        editor.remove(call.principal(), call.variable("name"));
+        editorFor(call).remove(call.principal(), nameIn(call));
         return null;
     }
 
     private JsonNode memberships(Call call) {
+        String warehouse = warehouseOf(call);
         return Page.of(
                 call,
                 "memberships",
                 rules.current().join().memberships().stream()
+                        .filter(it -> OwnNames.warehouseIn(it.group()).equals(warehouse))
                         .map(it -> JsonUtil.mapper()
                                 .createObjectNode()
                                 .put("group", it.group().substring(Membership.PREFIX.length()))
@@ -86,18 +124,18 @@ record AccessApi(RuleBook rules, RuleEditor editor) {
     }
 
     private @Nullable JsonNode join(Call call) {
-        editor.join(call.principal(), membership(call, call.field("member")));
+        editorFor(call).join(call.principal(), membership(call, call.field("member")));
         return null;
     }
 
     private @Nullable JsonNode leave(Call call) {
-        editor.leave(call.principal(), membership(call, call.variable("member")));
+        editorFor(call).leave(call.principal(), membership(call, call.variable("member")));
         return null;
     }
 
-    private static Membership membership(Call call, String member) {
+    private Membership membership(Call call, String member) {
         return new Membership(
-                Membership.PREFIX + requireName("group", call.variable("name")), Scope.requireName(member));
+                Membership.PREFIX + fullName("group", call, call.variable("name")), Scope.requireName(member));
     }
 
     /** The grants of the caller and its groups, and those in the scopes that it administers. */
@@ -110,6 +148,7 @@ record AccessApi(RuleBook rules, RuleEditor editor) {
                 call,
                 "grants",
                 current.grants().stream()
+                        .filter(grant -> grant.scope().warehouse().equals(call.warehouse()))
                         .filter(grant ->
                                 own.contains(grant.principal()) || current.allows(caller, Level.ADMIN, grant.scope()))
                         .map(Grant::toJson));
@@ -117,12 +156,12 @@ record AccessApi(RuleBook rules, RuleEditor editor) {
 
     private @Nullable JsonNode set(Call call) {
         checkArgument(call.body().length <= MAX_BODY_BYTES, "A grant is %s KB at most", MAX_BODY_BYTES >> 10);
-        Grant grant = Grant.parse(call.json());
+        Grant grant = Grant.parse(call.warehouse(), call.json());
         if (grant.level() != Level.NONE) {
             Scope.requireName(grant.principal());
             grant.scope().requireWithinLimits();
         }
-        editor.set(call.principal(), grant);
+        editorFor(call).set(call.principal(), grant);
         return null;
     }
 

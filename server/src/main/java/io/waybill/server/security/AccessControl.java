@@ -4,6 +4,7 @@ import io.waybill.catalog.Principal;
 import io.waybill.catalog.Reply;
 import io.waybill.catalog.Request;
 import io.waybill.catalog.events.Events;
+import io.waybill.protocol.WarehouseId;
 import io.waybill.server.api.Service;
 import io.waybill.server.http.Gate;
 import io.waybill.server.http.Route;
@@ -21,7 +22,7 @@ public interface AccessControl {
     List<Route> routes();
 
     /** Which events a principal may see. */
-    Events.Access eventsFor(Principal principal);
+    Events.Access eventsFor(WarehouseId warehouse, Principal principal);
 
     /** Wraps an endpoint, if it is one that the receiving node serves by itself. */
     Route guard(Route route);
@@ -33,7 +34,13 @@ public interface AccessControl {
     Function<Request, Reply> atOwner(Function<Request, Reply> catalog);
 
     /** The tables that a principal may read, by rules that are current. */
-    CompletableFuture<Predicate<TableIdentifier>> readableBy(Principal principal);
+    CompletableFuture<Predicate<TableIdentifier>> readableBy(WarehouseId warehouse, Principal principal);
+
+    /** Whether a principal has any grant in a warehouse. */
+    CompletableFuture<Boolean> shows(WarehouseId warehouse, Principal principal);
+
+    /** What principals may do with whole warehouses, by rules that are current. It blocks. */
+    WarehouseAccess toWarehouses();
 
     /** Call whenever the node's rows have caught up. The node may serve only while this succeeds. */
     CompletableFuture<Void> agreeWithCluster();

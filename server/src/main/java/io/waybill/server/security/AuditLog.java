@@ -16,6 +16,7 @@ import io.waybill.catalog.Reply;
 import io.waybill.catalog.Request;
 import io.waybill.ledger.UnavailableException;
 import io.waybill.protocol.Headers;
+import io.waybill.protocol.WarehouseId;
 import io.waybill.server.api.Service;
 import io.waybill.server.http.Call;
 import io.waybill.server.http.Rejection;
@@ -41,7 +42,7 @@ import org.jspecify.annotations.Nullable;
 public final class AuditLog implements AutoCloseable {
     private static final int MAX_SCOPES_IF_REFUSED = 10;
     private static final int MAX_REMEMBERED = 50_000;
-    private static final List<String> OPERATORS_FIELDS = List.of("name", "id", "member", "principal");
+    private static final List<String> OPERATORS_FIELDS = List.of("name", "id", "member", "principal", "location");
 
     private final AuditLock lock;
     private final AuditFiles files;
@@ -161,7 +162,11 @@ public final class AuditLog implements AutoCloseable {
                 ? caller.key()
                 : reply.headers()
                         .getOrDefault(Headers.SNAPSHOT_ID, caller.spareKey().toString());
-        return logged.add(Hashing.sha256().hashString(caller.principal().id() + "\n" + change, UTF_8))
+        return logged.add(Hashing.sha256()
+                        .hashString(
+                                request.warehouse().prefix()
+                                        + caller.principal().id() + "\n" + change,
+                                UTF_8))
                 || !isReplay(reply);
     }
 
@@ -213,7 +218,7 @@ public final class AuditLog implements AutoCloseable {
             return fields;
         }
         try {
-            Grant grant = Grant.parse(body);
+            Grant grant = Grant.parse(WarehouseId.FIRST, body);
             return fields.put("level", grant.level().toString()).putScope(grant.scope());
         } catch (IllegalArgumentException _) {
             return fields.putTexts(body, List.of("level"));

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Ascii;
 import com.google.common.base.Enums;
+import io.waybill.protocol.WarehouseId;
 import java.util.List;
 import java.util.Locale;
 import org.apache.iceberg.util.JsonUtil;
@@ -32,7 +33,8 @@ record Grant(String principal, Level level, Scope scope) {
         }
     }
 
-    static Grant parse(JsonNode json) {
+    /** A request's path says which warehouse is meant, and so does a row's key. */
+    static Grant parse(WarehouseId warehouse, JsonNode json) {
         String name = Ascii.toUpperCase(JsonUtil.getString("level", json));
         Level level = Enums.getIfPresent(Level.class, name).orNull();
         checkArgument(level != null, "A level is read, append, write, admin or none");
@@ -40,7 +42,7 @@ record Grant(String principal, Level level, Scope scope) {
         String table = json.hasNonNull("table") ? JsonUtil.getString("table", json) : "";
         checkArgument(!json.hasNonNull("table") || !table.isEmpty(), "A table's name cannot be empty");
         checkArgument(table.isEmpty() || !namespace.isEmpty(), "A table needs a namespace");
-        return new Grant(JsonUtil.getString("principal", json), level, new Scope(namespace, table));
+        return new Grant(JsonUtil.getString("principal", json), level, new Scope(warehouse, namespace, table));
     }
 
     ObjectNode toJson() {

@@ -8,6 +8,7 @@ import io.waybill.catalog.Principal;
 import io.waybill.catalog.Reply;
 import io.waybill.catalog.Request;
 import io.waybill.catalog.keys.KeySpace;
+import io.waybill.catalog.warehouses.WarehouseLedger;
 import io.waybill.ledger.Command;
 import io.waybill.ledger.Ledger;
 import io.waybill.protocol.Keys;
@@ -25,7 +26,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.apache.iceberg.util.JsonUtil;
 
-/** Lets an admin of the catalog look up any principal's key. The reply then says whose it is. */
+/** Lets an admin of a warehouse look up any principal's key in it. The reply then says whose it is. */
 record KeySearch(Ledger ledger, RuleBook rules, Service catalog) implements Service {
     @Override
     public CompletableFuture<Reply> handle(Request request) {
@@ -71,7 +72,7 @@ record KeySearch(Ledger ledger, RuleBook rules, Service catalog) implements Serv
         if (request.caller().confined() && (named == null || named.equals(asker.name()))) {
             return asker;
         }
-        var _ = current.require(asker, Level.ADMIN, Scope.CATALOG);
+        var _ = current.require(asker, Level.ADMIN, Scope.whole(request.warehouse()));
         if (named != null && named.startsWith(Oidc.PREFIX)) {
             return Principal.named(named);
         }
@@ -82,7 +83,8 @@ record KeySearch(Ledger ledger, RuleBook rules, Service catalog) implements Serv
             throw new Rejection(Problem.BAD_REQUEST, "There has lately been no principal '%s'".formatted(named));
         }
         return candidates.stream()
-                .filter(principal -> KeySpace.isDecided(ledger, key, principal))
+                .filter(principal ->
+                        KeySpace.isDecided(WarehouseLedger.of(ledger, request.warehouse()), key, principal))
                 .findFirst()
                 .orElse(candidates.getFirst());
     }

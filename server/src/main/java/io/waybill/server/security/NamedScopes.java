@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.util.JsonRecyclerPools;
+import io.waybill.protocol.ClientSettings;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -77,6 +78,20 @@ public final class NamedScopes {
                     .toList();
         } catch (IOException | IllegalArgumentException _) {
             return List.of();
+        }
+    }
+
+    /** Whether any field, at any depth, is named as one of the {@link ClientSettings}. A malformed body may have one. */
+    static boolean hasClientSetting(byte[] body) {
+        try (JsonParser in = JSON.createParser(body)) {
+            for (JsonToken token; (token = in.nextToken()) != null; ) {
+                if (token == JsonToken.FIELD_NAME && ClientSettings.include(in.currentName())) {
+                    return true;
+                }
+            }
+            return false;
+        } catch (IOException _) {
+            return true;
         }
     }
 

@@ -97,7 +97,7 @@ final class Needs {
             // A metadata file can name any location.
             case REGISTER_TABLE, REGISTER_VIEW ->
                 List.of(need(ADMIN, Scope.CATALOG), need(ADMIN, NamedScopes.tableIn(levels, body)));
-            case BORROW -> List.of(need(ADMIN, Scope.CATALOG));
+            case BORROW -> List.of(new Grant(request.caller().principal().name(), ADMIN, Scope.CATALOG));
         };
     }
 
@@ -106,7 +106,8 @@ final class Needs {
         return parent.isEmpty() ? Scope.CATALOG : new Scope(List.of(parent.split("\u001f", -1)), "");
     }
 
+    /** In the request's warehouse. */
     private Grant need(Level level, Scope scope) {
-        return new Grant(request.caller().principal().name(), level, scope);
+        return new Grant(request.caller().principal().name(), level, scope.in(request.warehouse()));
     }
 }

@@ -9,10 +9,12 @@ import io.waybill.catalog.Request;
 import io.waybill.catalog.events.Events;
 import io.waybill.catalog.keys.KeySpace;
 import io.waybill.catalog.keys.OpenedKeys;
+import io.waybill.catalog.warehouses.WarehouseLedger;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.UnavailableException;
 import io.waybill.protocol.Keys;
 import io.waybill.protocol.Problem;
+import io.waybill.protocol.WarehouseId;
 import io.waybill.server.api.ClusterApi;
 import io.waybill.server.api.Service;
 import io.waybill.server.http.Gate;
@@ -85,7 +87,7 @@ public final class OpenAccess implements AccessControl {
     }
 
     @Override
-    public Events.Access eventsFor(Principal principal) {
+    public Events.Access eventsFor(WarehouseId warehouse, Principal principal) {
         return () -> {
             Parallel.await(knownOpen());
             return _ -> true;
@@ -128,11 +130,12 @@ public final class OpenAccess implements AccessControl {
             return request;
         }
         Parallel.await(ledger.sync());
+        Ledger own = WarehouseLedger.of(ledger, request.warehouse());
         if (request.operation().mutates()) {
-            OpenedKeys.open(ledger, key);
+            OpenedKeys.open(own, key);
         }
         return KeySearch.everyone(Principal.ANONYMOUS, rules(), ledger).stream()
-                .filter(principal -> KeySpace.isDecided(ledger, key, principal))
+                .filter(principal -> KeySpace.isDecided(own, key, principal))
                 .findFirst()
                 .map(owner -> request.by(request.caller().as(owner)))
                 .orElse(request);
@@ -149,8 +152,19 @@ public final class OpenAccess implements AccessControl {
     }
 
     @Override
-    public CompletableFuture<Predicate<TableIdentifier>> readableBy(Principal principal) {
+    public CompletableFuture<Predicate<TableIdentifier>> readableBy(WarehouseId warehouse, Principal principal) {
         return knownOpen().thenApply(_ -> _ -> true);
+    }
+
+    @Override
+    public CompletableFuture<Boolean> shows(WarehouseId warehouse, Principal principal) {
+        return knownOpen().thenApply(_ -> true);
+    }
+
+    @Override
+    public WarehouseAccess toWarehouses() {
+        Parallel.await(knownOpen());
+        return WarehouseAccess.OPEN;
     }
 
     /** A node that was serving when its peers got a secret keeps voting, so that the cluster stays up meanwhile. */

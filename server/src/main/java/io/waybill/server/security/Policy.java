@@ -106,7 +106,9 @@ record Policy(RuleBook rules, RuleEditor editor, Service catalog) implements Ser
                         .flatMap(need -> need.scope().created())
                         .flatMap(scope -> scope.name().stream())
                         .map(name -> CompletableFuture.runAsync(
-                                () -> editor.endLeftGrants(request.caller().principal(), name, basis), Threads.VIRTUAL))
+                                () -> editor.in(request.warehouse())
+                                        .endLeftGrants(request.caller().principal(), name, basis),
+                                Threads.VIRTUAL))
                         .toArray(CompletableFuture[]::new))
                 .thenCompose(_ -> rules.current());
     }
@@ -121,7 +123,8 @@ record Policy(RuleBook rules, RuleEditor editor, Service catalog) implements Ser
     private Request cleared(Request request, List<Grant> needs, Rules current) {
         Principal principal = request.caller().principal();
         requireNoPartOfTable(request, needs, current);
-        boolean confined = !current.allows(principal, Level.ADMIN, Scope.CATALOG);
+        Scope freedom = freedomFor(request, current);
+        boolean confined = !current.allows(principal, Level.ADMIN, freedom);
 
         List<Grant> used = new ArrayList<>();
         Map<List<String>, Clearance.Proviso> provisos = new HashMap<>();
@@ -142,11 +145,24 @@ record Policy(RuleBook rules, RuleEditor editor, Service catalog) implements Ser
             }
         }
 
-        // Only the grant on the whole catalog lets a change name any location, so then the change rests on that one.
-        var basis =
-                confined ? current.require(principal, used) : current.require(principal, Level.ADMIN, Scope.CATALOG);
+        // Only the grant on the whole warehouse lets a change name any location in it, so then the change rests on that
+        // one.
+        var basis = confined ? current.require(principal, used) : current.require(principal, Level.ADMIN, freedom);
         return request.by(request.caller()
                 .with(new Clearance(basis, confined, null, true, visible(request, needs, current), provisos)));
+    }
+
+    /**
+     * What a principal must administer not to be confined. A client setting can send a reader's token to any host, and that
+     * reader may have grants elsewhere. So only the cluster's admins may set one, and a warehouse's are confined when they try.
+     */
+    private static Scope freedomFor(Request request, Rules current) {
+        Scope whole = Scope.whole(request.warehouse());
+        boolean maySteerClients = !whole.equals(Scope.CATALOG)
+                && request.operation().mutates()
+                && current.allows(request.caller().principal(), Level.ADMIN, whole)
+                && NamedScopes.hasClientSetting(request.body());
+        return maySteerClients ? Scope.CATALOG : whole;
     }
 
     /** Null unless the principal has only the lesser grant. */
@@ -173,7 +189,7 @@ record Policy(RuleBook rules, RuleEditor editor, Service catalog) implements Ser
         Principal principal = request.caller().principal();
         Grant need = needs.getFirst();
         List<String> levels = need.scope().namespace();
-        Scope table = new Scope(levels.subList(0, levels.size() - 1), levels.getLast());
+        Scope table = new Scope(request.warehouse(), levels.subList(0, levels.size() - 1), levels.getLast());
         if (!current.allows(principal, Level.READ, need.scope()) && current.allows(principal, Level.READ, table)) {
             throw new Rejection(absent, "There is no %s that '%s' may read".formatted(need.scope(), need.principal()));
         }
@@ -195,7 +211,8 @@ record Policy(RuleBook rules, RuleEditor editor, Service catalog) implements Ser
         List<String> levels = need.scope().namespace();
         return IntStream.range(1, levels.size())
                 .mapToObj(depth -> levels.subList(0, depth))
-                .filter(parent -> current.allows(principal, Level.ADMIN, new Scope(parent, "")))
+                .filter(parent -> current.allows(
+                        principal, Level.ADMIN, new Scope(need.scope().warehouse(), parent, "")))
                 .map(parent -> String.join(".", parent))
                 .collect(toSet());
     }

@@ -238,8 +238,7 @@ final class Revocations {
     private static List<Subject> subjects(Rules rules) {
         List<Subject> subjects = ofGrants(rules, Revocations::subjectsOf);
         for (Account account : rules.accounts().values()) {
-            Account locked = new Account(
-                    account.name(), account.id(), Tokens.hash(UUID.randomUUID().toString()));
+            Account locked = account.with(Tokens.hash(UUID.randomUUID().toString()));
             subjects.add(
                     new Subject(Account.key(account.name()), "the secret of " + account.name(), List.of(locked.put())));
         }

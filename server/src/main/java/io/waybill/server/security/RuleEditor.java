@@ -1,6 +1,7 @@
 package io.waybill.server.security;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.hash.HashCode;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -11,12 +12,14 @@ import io.waybill.catalog.keys.Outcome;
 import io.waybill.catalog.keys.Ticket;
 import io.waybill.catalog.keys.Transaction;
 import io.waybill.catalog.names.LeftGrants;
+import io.waybill.catalog.warehouses.WarehouseLedger;
 import io.waybill.ledger.Condition;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.UnavailableException;
 import io.waybill.ledger.Verdict;
 import io.waybill.protocol.Keys;
 import io.waybill.protocol.Problem;
+import io.waybill.protocol.WarehouseId;
 import io.waybill.server.http.Rejection;
 import io.waybill.server.security.Grant.Level;
 import io.waybill.server.security.RuleRows.Account;
@@ -25,14 +28,18 @@ import io.waybill.tables.files.Parallel;
 import io.waybill.tables.state.MetadataJson;
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Changes the rules. A change applies only while its author still may make it. One that takes access away then waits
  * until no node can have an older copy, so every change holds on every node when its call returns.
+ *
+ * @param cluster the ledger as the first warehouse sees it
+ * @param warehouse whose grants, principals and groups it changes
  */
-record RuleEditor(Ledger ledger, RuleBook rules, long roomForGrants) {
+record RuleEditor(Ledger cluster, WarehouseId warehouse, RuleBook rules, long roomForGrants) {
     private static final Logger LOG = LoggerFactory.getLogger(RuleEditor.class);
     private static final int MAX_TRIES = 100;
 
@@ -41,6 +48,23 @@ record RuleEditor(Ledger ledger, RuleBook rules, long roomForGrants) {
 
     RuleEditor(Ledger ledger, RuleBook rules) {
         this(ledger, rules, Runtime.getRuntime().maxMemory() / 16);
+    }
+
+    RuleEditor(Ledger ledger, RuleBook rules, long roomForGrants) {
+        this(ledger, WarehouseId.FIRST, rules, roomForGrants);
+    }
+
+    RuleEditor in(WarehouseId other) {
+        return new RuleEditor(cluster, other, rules, roomForGrants);
+    }
+
+    /** Empty for the first warehouse. Call it once the rules are current. */
+    String nameOfWarehouse() {
+        return OwnNames.nameOf(warehouse, cluster.rows());
+    }
+
+    private Ledger ledger() {
+        return WarehouseLedger.of(cluster, warehouse);
     }
 
     private enum Effect {
@@ -53,32 +77,33 @@ record RuleEditor(Ledger ledger, RuleBook rules, long roomForGrants) {
     }
 
     void add(Principal author, String name, HashCode secret) {
-        change(author, Scope.CATALOG, transaction -> {
+        changeOwn(author, name, transaction -> {
             checkArgument(
-                    !name.equals(Rules.ADMIN) && !transaction.exists(Account.key(name)),
+                    !name.equals(Rules.ADMIN) && accountOf(transaction, name) == null,
                     "There already is a principal '%s'",
                     name);
+            requireRoom(author, Rules.weightOf(name));
             rules.revocations().countEarlier(transaction, Account.key(name));
             rules.revocations()
                     .countEarlier(transaction, RuleRows.grantsOf(name).pack());
             String id = name + "#" + Long.toHexString(Platform.system().random().nextLong());
-            transaction.edit(List.of(new Account(name, id, secret).put(), RuleRows.deleteGrantsOf(name)));
+            transaction.edit(List.of(new Account(name, id, secret, warehouse).put(), RuleRows.deleteGrantsOf(name)));
             return Effect.GIVES;
         });
     }
 
     void rotate(Principal author, String name, HashCode secret) {
-        change(author, Scope.CATALOG, transaction -> {
+        changeOwn(author, name, transaction -> {
             checkArgument(!name.startsWith(Oidc.PREFIX), "The OIDC provider's principals have no secret here");
             checkArgument(!Membership.isGroup(name), "A group has no secret");
-            transaction.edit(List.of(new Account(name, find(transaction, name).id(), secret).put()));
+            transaction.edit(List.of(new Account(name, find(transaction, name).id(), secret, warehouse).put()));
             return takeAway(transaction, Account.key(name));
         });
     }
 
     /** Removes a principal or a group, with its grants and memberships. */
     void remove(Principal author, String name) {
-        change(author, Scope.CATALOG, transaction -> {
+        changeOwn(author, name, transaction -> {
             Rules current = rules.current().join();
             remember(transaction, find(transaction, name));
             // A provider's names are here only by their rules, and a typing mistake would look like a removal.
@@ -89,27 +114,31 @@ record RuleEditor(Ledger ledger, RuleBook rules, long roomForGrants) {
     }
 
     void join(Principal author, Membership membership) {
-        change(author, Scope.CATALOG, transaction -> {
+        changeOwn(author, membership.group(), transaction -> {
             checkArgument(!Membership.isGroup(membership.member()), "A group cannot be a member of another");
             Principal member = find(transaction, membership.member());
             if (!transaction.exists(membership.key())) {
-                checkArgument(
-                        rules.current().join().holdersFor(member).size() <= MAX_GROUPS,
-                        "A principal can be in %s groups at most",
-                        MAX_GROUPS);
+                // Counted by warehouse, or the admin of one could keep a principal out of all others' groups.
+                String own = OwnNames.warehouseIn(membership.group());
+                long joined = rules.current().join().holdersFor(member).stream()
+                        .filter(it -> it.through() != null
+                                && OwnNames.warehouseIn(it.name()).equals(own))
+                        .count();
+                checkArgument(joined < MAX_GROUPS, "A principal can be in %s groups at most", MAX_GROUPS);
+                requireRoom(author, Rules.weightOf(membership.member()));
                 rules.revocations().countEarlier(transaction, membership.key());
                 countEarlierRemovals(transaction, membership.group());
                 countEarlierRemovals(transaction, membership.member());
             }
             transaction.edit(List.of(membership.put()));
-            return transaction.exists(RuleRows.key(new Grant(membership.group(), Level.ADMIN, Scope.CATALOG)))
+            return transaction.exists(RuleRows.key(new Grant(membership.group(), Level.ADMIN, Scope.whole(warehouse))))
                     ? Effect.UNCONFINES
                     : Effect.GIVES;
         });
     }
 
     void leave(Principal author, Membership membership) {
-        change(author, Scope.CATALOG, transaction -> {
+        changeOwn(author, membership.group(), transaction -> {
             checkArgument(
                     transaction.exists(membership.key()),
                     "Principal '%s' is not in %s",
@@ -122,14 +151,15 @@ record RuleEditor(Ledger ledger, RuleBook rules, long roomForGrants) {
 
     /** Replaces what a principal or group holds on a scope. */
     void set(Principal author, Grant grant) {
+        checkState(grant.scope().warehouse().equals(warehouse), "The grant is another warehouse's");
         change(author, grant.scope(), transaction -> {
             Principal holder = find(transaction, grant.principal());
             byte[] key = RuleRows.key(grant);
             if (grant.level() != Level.NONE) {
                 byte[] row = transaction.get(key);
-                Grant held = row == null ? null : RuleRows.grant(row);
+                Grant held = row == null ? null : RuleRows.grant(key, row);
                 if (held == null) {
-                    requireRoom(author, grant);
+                    requireRoom(author, Rules.weightOf(grant));
                     countEarlierRevocations(transaction, grant);
                 } else {
                     Revocations.levelsAbove(held.level(), grant)
@@ -137,7 +167,7 @@ record RuleEditor(Ledger ledger, RuleBook rules, long roomForGrants) {
                 }
                 transaction.edit(List.of(RuleRows.put(grant)));
                 grant.scope().name().ifPresent(name -> new LeftGrants(transaction, name).renew(grant.principal()));
-                if (grant.level() == Level.ADMIN && grant.scope().equals(Scope.CATALOG)) {
+                if (grant.level() == Level.ADMIN && grant.scope().isWhole()) {
                     return Effect.UNCONFINES;
                 }
                 if (held == null || grant.level().includes(held.level())) {
@@ -163,7 +193,7 @@ record RuleEditor(Ledger ledger, RuleBook rules, long roomForGrants) {
      * @param basis the rules that allow that change
      */
     void endLeftGrants(Principal author, LeftGrants.Name name, Function<Rules, List<Condition.StartsWith>> basis) {
-        Transaction look = new Transaction(ledger.rows());
+        Transaction look = new Transaction(ledger().rows());
         basis.apply(rules.current().join()).forEach(look::require);
         List<LeftGrants.Mark> marks = new LeftGrants(look, name).inTheWayOf(author.name());
         if (marks.isEmpty()) {
@@ -218,15 +248,23 @@ record RuleEditor(Ledger ledger, RuleBook rules, long roomForGrants) {
         return Effect.TAKES_AWAY;
     }
 
-    /** Every node holds all grants in memory, which the admin of one table must not be able to fill. */
-    private void requireRoom(Principal author, Grant grant) {
+    /** Every node holds all rules in memory, which the admin of one table or warehouse must not be able to fill. */
+    private void requireRoom(Principal author, long weight) {
         Rules current = rules.current().join();
-        if (current.weight() + Rules.weightOf(grant) > roomForGrants
-                && !current.allows(author, Level.ADMIN, Scope.CATALOG)) {
+        if (current.weight() + weight > roomForGrants && !current.allows(author, Level.ADMIN, Scope.CATALOG)) {
             throw new Rejection(
                     Problem.TOO_LARGE,
                     "The grants fill a sixteenth of the node's heap, so only an admin of the whole catalog may add one");
         }
+    }
+
+    /** For a principal or a group that the warehouse's admins manage. */
+    private void changeOwn(Principal author, String name, Function<Transaction, Effect> edit) {
+        change(author, Scope.whole(warehouse), transaction -> {
+            OwnNames.requireUsableIn(warehouse, name, transaction);
+            checkState(OwnNames.warehouseIn(name).equals(nameOfWarehouse()), "The name is not the warehouse's own");
+            return edit.apply(transaction);
+        });
     }
 
     private void change(Principal author, Scope scope, Function<Transaction, Effect> edit) {
@@ -238,13 +276,15 @@ record RuleEditor(Ledger ledger, RuleBook rules, long roomForGrants) {
      * depends on nothing that its target can keep changing. The key makes each change apply once.
      */
     private void change(Function<Rules, List<Condition.StartsWith>> allowance, Function<Transaction, Effect> edit) {
-        if (ledger.isDrill()) { // Its notices would take the same access away in every cluster that is restored later.
+        if (ledger().isDrill()) { // Its notices would take the same access away in every cluster that is restored
+            // later.
             throw new Rejection(Problem.CANNOT_TELL, Drills.refusal().reason());
         }
         for (int tries = 0; tries < MAX_TRIES; tries++) {
             var basis = allowance.apply(rules.current().join());
-            Ticket ticket = new Ticket(Keys.mint(ledger.now(), Platform.system().random()), 0, basis);
-            Transaction transaction = ticket.begin(ledger.rows());
+            Ticket ticket =
+                    new Ticket(Keys.mint(ledger().now(), Platform.system().random()), 0, basis);
+            Transaction transaction = ticket.begin(ledger().rows());
             Effect effect = edit.apply(transaction);
             byte[] version = RuleRows.newVersion();
             transaction.put(RuleRows.VERSION, version);
@@ -258,7 +298,7 @@ record RuleEditor(Ledger ledger, RuleBook rules, long roomForGrants) {
                     Uninterruptibles.sleepUninterruptibly(RuleBook.MAX_AGE);
                 }
                 if (effect == Effect.TAKES_AWAY) {
-                    Parallel.await(ledger.archived());
+                    Parallel.await(ledger().archived());
                 }
                 return;
             }
@@ -268,11 +308,11 @@ record RuleEditor(Ledger ledger, RuleBook rules, long roomForGrants) {
 
     /** A copy of a stale command may still be on its way, and could apply later unless its key is used up. */
     private boolean applies(Ticket ticket, Transaction transaction) {
-        Verdict verdict = ledger.propose(transaction.command(ticket.claim(Outcome.done())))
+        Verdict verdict = ledger().propose(transaction.command(ticket.claim(Outcome.done())))
                 .join();
         if (verdict instanceof Verdict.Stale) {
-            Transaction nothing = new Transaction(ledger.rows());
-            verdict = ledger.propose(nothing.command(new Ticket(ticket.key(), 1).claim(Outcome.done())))
+            Transaction nothing = new Transaction(ledger().rows());
+            verdict = ledger().propose(nothing.command(new Ticket(ticket.key(), 1).claim(Outcome.done())))
                     .join();
         } else if (verdict instanceof Verdict.Applied) {
             return true;
@@ -281,6 +321,7 @@ record RuleEditor(Ledger ledger, RuleBook rules, long roomForGrants) {
     }
 
     private Principal find(Transaction transaction, String name) {
+        OwnNames.requireUsableIn(warehouse, name, transaction);
         if (!hasAccount(name)) {
             checkArgument(
                     !name.startsWith(Membership.PREFIX) || isInARule(name),
@@ -288,19 +329,29 @@ record RuleEditor(Ledger ledger, RuleBook rules, long roomForGrants) {
                     name);
             return Principal.named(name);
         }
-        byte[] row = transaction.get(Account.key(name));
-        if (row == null) {
+        Account account = accountOf(transaction, name);
+        if (account == null) {
             throw new IllegalArgumentException(
                     "There is no principal '%s' to change. A name from the OIDC provider starts with '%s', and a group's with '%s' or '%s'"
                             .formatted(name, Oidc.PREFIX, Membership.PREFIX, Oidc.GROUP_PREFIX));
         }
-        return Account.read(row).principal();
+        return account.principal();
+    }
+
+    /** One that a dropped warehouse of the same name has left does not count. */
+    private @Nullable Account accountOf(Transaction transaction, String name) {
+        byte[] row = transaction.get(Account.key(name));
+        Account account = row == null ? null : Account.read(row);
+        return account != null
+                        && (account.warehouse().isFirst() || account.warehouse().equals(warehouse))
+                ? account
+                : null;
     }
 
     /** So that an admin can still find its keys. */
     private void remember(Transaction transaction, Principal principal) {
         if (!Membership.isGroup(principal.name())) {
-            transaction.edit(new Former(principal, ledger.now()).record(ledger.rows()));
+            transaction.edit(new Former(principal, ledger().now()).record(ledger().rows()));
         }
     }
 }

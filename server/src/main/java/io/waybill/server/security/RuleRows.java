@@ -6,6 +6,7 @@ import com.google.common.collect.Lists;
 import com.google.common.hash.HashCode;
 import io.waybill.catalog.Principal;
 import io.waybill.catalog.names.GrantKeys;
+import io.waybill.catalog.warehouses.WarehouseRow;
 import io.waybill.ledger.Condition;
 import io.waybill.ledger.Edit;
 import io.waybill.ledger.KeyTag;
@@ -13,11 +14,13 @@ import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Rows;
 import io.waybill.ledger.Unpacker;
+import io.waybill.protocol.WarehouseId;
 import io.waybill.tables.state.CheckedProperties;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.apache.iceberg.util.JsonUtil;
 
 /** How principals, groups and grants are stored in the ledger. */
@@ -62,8 +65,24 @@ final class RuleRows {
         return kind('m').text(member);
     }
 
-    /** A principal with a secret, of which this is the SHA-256. */
-    record Account(String name, String id, HashCode secret) {
+    /** Removes what gives access to a warehouse that is being dropped. Its principals stay, since their keys still answer. */
+    static List<Edit> closure(WarehouseRow warehouse, Rules current) {
+        return Stream.concat(
+                        current.grants().stream()
+                                .filter(grant -> grant.scope().warehouse().equals(warehouse.id()))
+                                .map(grant -> new Edit.Delete(key(grant))),
+                        current.memberships().stream()
+                                .filter(it -> OwnNames.warehouseIn(it.group()).equals(warehouse.name()))
+                                .map(Membership::delete))
+                .toList();
+    }
+
+    /**
+     * A principal with a secret, of which this is the SHA-256.
+     *
+     * @param warehouse whose admins manage it
+     */
+    record Account(String name, String id, HashCode secret, WarehouseId warehouse) {
         private static final int HASH_BYTES = 32;
 
         static byte[] key(String name) {
@@ -74,13 +93,17 @@ final class RuleRows {
             Unpacker in = new Unpacker(row);
             String name = in.text();
             HashCode secret = HashCode.fromBytes(in.raw(HASH_BYTES));
-            return new Account(name, in.hasMore() ? in.text() : name, secret);
+            String id = in.hasMore() ? in.text() : name;
+            return new Account(name, id, secret, in.hasMore() ? new WarehouseId(in.fixed()) : WarehouseId.FIRST);
+        }
+
+        Account with(HashCode otherSecret) {
+            return new Account(name, id, otherSecret, warehouse);
         }
 
         Edit put() {
-            return new Edit.Put(
-                    key(name),
-                    new Packer().text(name).raw(secret.asBytes()).text(id).pack());
+            Packer row = new Packer().text(name).raw(secret.asBytes()).text(id);
+            return new Edit.Put(key(name), (warehouse.isFirst() ? row : row.fixed(warehouse.value())).pack());
         }
 
         Principal principal() {
@@ -120,21 +143,22 @@ final class RuleRows {
     }
 
     static Rules read(Rows rows) {
-        return new Rules(
-                all(rows, 'p', Account::read), all(rows, 'g', RuleRows::grant), all(rows, 'm', Membership::read));
+        List<Grant> grants = new ArrayList<>();
+        rows.scan(kind('g').pack(), kind('g').packEnd(), (key, row) -> grants.add(grant(key, row)));
+        return new Rules(all(rows, 'p', Account::read), grants, all(rows, 'm', Membership::read));
     }
 
     static List<Former> formers(Rows rows) {
         return all(rows, 'f', Former::read);
     }
 
-    static Grant grant(byte[] row) {
-        return JsonUtil.parse(new String(row, UTF_8), Grant::parse);
+    static Grant grant(byte[] key, byte[] row) {
+        return JsonUtil.parse(new String(row, UTF_8), json -> Grant.parse(GrantKeys.warehouseIn(key), json));
     }
 
     static byte[] key(Grant grant) {
-        return GrantKeys.of(
-                grant.principal(), grant.scope().namespace(), grant.scope().table());
+        Scope scope = grant.scope();
+        return GrantKeys.of(grant.principal(), scope.warehouse(), scope.namespace(), scope.table());
     }
 
     static Edit put(Grant grant) {

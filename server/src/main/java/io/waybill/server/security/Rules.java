@@ -9,6 +9,7 @@ import com.google.common.collect.Streams;
 import io.waybill.catalog.Principal;
 import io.waybill.ledger.Condition;
 import io.waybill.protocol.Problem;
+import io.waybill.protocol.WarehouseId;
 import io.waybill.server.http.Rejection;
 import io.waybill.server.security.Grant.Level;
 import io.waybill.server.security.RuleRows.Account;
@@ -33,7 +34,8 @@ final class Rules {
     private final List<Grant> grants;
     private final ImmutableListMultimap<String, Membership> byMember;
     private final ImmutableListMultimap<String, Membership> byGroup;
-    private final Map<String, Holding> holdings = new HashMap<>();
+    private final Map<WarehouseId, Map<String, Holding>> holdings = new HashMap<>();
+    private final Set<String> grantees = new HashSet<>(Set.of(ADMIN));
 
     /** What one principal or group holds on a scope and below it. A check walks down these, so it is linear in a name. */
     private static final class Holding {
@@ -51,7 +53,7 @@ final class Rules {
         this.byGroup = Multimaps.index(memberships, Membership::group);
         accounts.forEach(account -> this.accounts.put(account.name(), account));
         this.grants = grants;
-        child(holdings, ADMIN).level = Level.ADMIN;
+        child(holdingsIn(WarehouseId.FIRST), ADMIN).level = Level.ADMIN;
         grants.forEach(this::add);
     }
 
@@ -88,9 +90,16 @@ final class Rules {
         return holders;
     }
 
-    /** Roughly what the grants take on every node's heap. */
+    /** Roughly what the rules take on every node's heap. */
     long weight() {
-        return grants.stream().mapToLong(Rules::weightOf).sum();
+        return grants.stream().mapToLong(Rules::weightOf).sum()
+                + accounts.size() * weightOf("")
+                + memberships().stream().mapToLong(it -> weightOf(it.member())).sum();
+    }
+
+    /** That of a principal or a membership. */
+    static long weightOf(String name) {
+        return 1000 + 4L * name.length();
     }
 
     static long weightOf(Grant grant) {
@@ -101,6 +110,11 @@ final class Rules {
 
     boolean allows(Principal principal, Level needed, Scope target) {
         return holderOf(principal, needed, target) != null;
+    }
+
+    /** Whether a principal has a grant in any warehouse. */
+    boolean knows(Principal principal) {
+        return holdersFor(principal).stream().map(Holder::name).anyMatch(grantees::contains);
     }
 
     /** The names directly in a namespace that lead to a principal's grants, or null if it may read all of them. */
@@ -168,7 +182,10 @@ final class Rules {
     /** The widest grant that is enough. To see a scope, it is also enough that it leads to a grant. */
     private @Nullable Holding allowing(String holder, Level needed, Scope target) {
         Level enough = needed == Level.NONE ? Level.READ : needed;
-        Holding at = holdings.get(holder);
+        Holding at = holding(holder, WarehouseId.FIRST);
+        if (!target.warehouse().isFirst() && (at == null || at.level != Level.ADMIN)) {
+            at = holding(holder, target.warehouse());
+        }
         for (String level : target.namespace()) {
             if (at == null || at.level.includes(enough)) {
                 return at;
@@ -182,7 +199,8 @@ final class Rules {
     }
 
     private void add(Grant grant) {
-        Holding at = child(holdings, grant.principal());
+        grantees.add(grant.principal());
+        Holding at = child(holdingsIn(grant.scope().warehouse()), grant.principal());
         for (String level : grant.scope().namespace()) {
             at = child(at.namespaces, level);
         }
@@ -191,6 +209,14 @@ final class Rules {
         }
         at.level = grant.level();
         at.basis = List.of(RuleRows.isHeld(grant));
+    }
+
+    private @Nullable Holding holding(String holder, WarehouseId warehouse) {
+        return holdings.getOrDefault(warehouse, Map.of()).get(holder);
+    }
+
+    private Map<String, Holding> holdingsIn(WarehouseId warehouse) {
+        return holdings.computeIfAbsent(warehouse, _ -> new HashMap<>());
     }
 
     private static Holding child(Map<String, Holding> children, String name) {

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.waybill.catalog.names.LeftGrants;
+import io.waybill.protocol.WarehouseId;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -11,18 +12,36 @@ import java.util.stream.Stream;
 import org.apache.iceberg.catalog.Namespace;
 
 /**
- * The whole catalog, a namespace with all that is below it, or one table or view.
+ * A whole warehouse, a namespace with all that is below it, or one table or view.
  *
  * @param table the name of a table or view, or empty
  */
-record Scope(List<String> namespace, String table) {
-    static final Scope CATALOG = new Scope(List.of(), "");
+record Scope(WarehouseId warehouse, List<String> namespace, String table) {
+    /** The first warehouse. Its admins are the cluster's, and so those of every warehouse. */
+    static final Scope CATALOG = whole(WarehouseId.FIRST);
 
     /** Whoever may read this namespace may read the metrics. It need not exist, so a scraper needs no access to a table. */
     static final Scope METRICS = new Scope(List.of("none"), "");
 
     private static final int MAX_LEVELS = 32;
     private static final int MAX_NAME_LENGTH = 1024;
+
+    /** In the first warehouse. */
+    Scope(List<String> namespace, String table) {
+        this(WarehouseId.FIRST, namespace, table);
+    }
+
+    static Scope whole(WarehouseId warehouse) {
+        return new Scope(warehouse, List.of(), "");
+    }
+
+    Scope in(WarehouseId other) {
+        return new Scope(other, namespace, table);
+    }
+
+    boolean isWhole() {
+        return namespace.isEmpty() && table.isEmpty();
+    }
 
     /** Refuses a scope in which nothing can ever exist. */
     void requireWithinLimits() {
@@ -55,13 +74,16 @@ record Scope(List<String> namespace, String table) {
     Stream<Scope> created() {
         return table.isEmpty()
                 ? IntStream.rangeClosed(1, namespace.size())
-                        .mapToObj(depth -> new Scope(namespace.subList(0, depth), ""))
+                        .mapToObj(depth -> new Scope(warehouse, namespace.subList(0, depth), ""))
                 : Stream.of(this);
     }
 
     @Override
     public String toString() {
         String path = String.join(".", namespace);
-        return equals(CATALOG) ? "the catalog" : table.isEmpty() ? "namespace " + path : path + "." + table;
+        if (isWhole()) {
+            return warehouse.isFirst() ? "the catalog" : "the warehouse";
+        }
+        return table.isEmpty() ? "namespace " + path : path + "." + table;
     }
 }

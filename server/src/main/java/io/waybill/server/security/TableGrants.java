@@ -3,6 +3,7 @@ package io.waybill.server.security;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.waybill.catalog.Principal;
+import io.waybill.protocol.WarehouseId;
 import io.waybill.server.credentials.Grants;
 import io.waybill.server.credentials.Privilege;
 import io.waybill.server.security.Grant.Level;
@@ -14,7 +15,7 @@ import org.apache.iceberg.catalog.TableIdentifier;
 import org.jspecify.annotations.Nullable;
 
 /** Answers delegation's questions from the node's rules. */
-record TableGrants(RuleBook rules) implements Grants {
+record TableGrants(RuleBook rules, WarehouseId warehouse) implements Grants {
     @Override
     public CompletableFuture<Privilege> privilegeOf(
             Principal principal, TableIdentifier table, @Nullable String latestRules) {
@@ -53,7 +54,7 @@ record TableGrants(RuleBook rules) implements Grants {
         return rules.current().thenApply(current -> table -> current.allows(principal, Level.READ, scopeOf(table)));
     }
 
-    private static Scope scopeOf(TableIdentifier table) {
-        return new Scope(List.of(table.namespace().levels()), table.name());
+    private Scope scopeOf(TableIdentifier table) {
+        return new Scope(warehouse, List.of(table.namespace().levels()), table.name());
     }
 }

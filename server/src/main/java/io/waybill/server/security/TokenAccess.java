@@ -1,5 +1,7 @@
 package io.waybill.server.security;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.waybill.catalog.Operation;
 import io.waybill.catalog.Principal;
 import io.waybill.catalog.Reply;
@@ -11,10 +13,12 @@ import io.waybill.ledger.Edit;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.raft.MarkStore;
 import io.waybill.protocol.Problem;
+import io.waybill.protocol.WarehouseId;
 import io.waybill.server.api.Service;
 import io.waybill.server.credentials.Grants;
 import io.waybill.server.http.Gate;
 import io.waybill.server.http.Route;
+import io.waybill.tables.files.Parallel;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,8 +48,8 @@ public final class TokenAccess implements AccessControl {
                 new TokenGate(new Tokens(adminSecret, tokenLifetime, ledger::presentMillis, oidc), rules, hasLeader);
     }
 
-    public Grants grants() {
-        return new TableGrants(rules);
+    public Grants grantsIn(WarehouseId warehouse) {
+        return new TableGrants(rules, warehouse);
     }
 
     @Override
@@ -61,8 +65,8 @@ public final class TokenAccess implements AccessControl {
     }
 
     @Override
-    public Events.Access eventsFor(Principal principal) {
-        return new EventFilter(rules, principal);
+    public Events.Access eventsFor(WarehouseId warehouse, Principal principal) {
+        return new EventFilter(rules, warehouse, principal);
     }
 
     @Override
@@ -94,8 +98,22 @@ public final class TokenAccess implements AccessControl {
     }
 
     @Override
-    public CompletableFuture<Predicate<TableIdentifier>> readableBy(Principal principal) {
-        return new TableGrants(rules).readableBy(principal);
+    public CompletableFuture<Predicate<TableIdentifier>> readableBy(WarehouseId warehouse, Principal principal) {
+        return new TableGrants(rules, warehouse).readableBy(principal);
+    }
+
+    @Override
+    public CompletableFuture<Boolean> shows(WarehouseId warehouse, Principal principal) {
+        Function<Rules, Boolean> shows = current -> new WarehouseAccess(current).shows(warehouse, principal);
+        // To say no takes current rules.
+        return rules.check(shows)
+                .thenCompose(
+                        yes -> yes ? completedFuture(true) : rules.current().thenApply(shows));
+    }
+
+    @Override
+    public WarehouseAccess toWarehouses() {
+        return new WarehouseAccess(Parallel.await(rules.current()));
     }
 
     /** Records that the cluster has authentication, so that no node can serve it without. */

@@ -13,6 +13,7 @@ import io.waybill.server.http.Route;
 import io.waybill.server.http.Route.Access;
 import io.waybill.server.security.Grant.Level;
 import io.waybill.server.security.Tokens.Bearer;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -31,6 +32,12 @@ record TokenGate(Tokens tokens, RuleBook rules, BooleanSupplier hasLeader) imple
 
     private static final Set<String> RESCUE = Set.of("/v1/admin/backups", ClusterApi.TRUST_DISK);
 
+    /** These are for a principal with a grant in any warehouse. Each decides by itself what to show of which. */
+    private static final Set<String> ACROSS_WAREHOUSES =
+            Set.of("/v1/nodes", "/v1/config", "/v1/admin/warehouses", "/v1/admin/warehouses/{name}");
+
+    private static final String KEY = "/v1/keys/{key}";
+
     @Override
     public CompletableFuture<Principal> admit(Route route, Call call) {
         if (route.access() == Access.ANYONE) {
@@ -42,7 +49,7 @@ record TokenGate(Tokens tokens, RuleBook rules, BooleanSupplier hasLeader) imple
                         Tokens.refusal("This request needs a bearer token. POST /v1/oauth/tokens issues them"))
                 : tokens.read(token).thenCompose(bearer -> {
                     noteUser(call, bearer);
-                    return check(route, bearer);
+                    return check(route, call, bearer);
                 });
         return route.access() != Access.WRITER
                 ? principal
@@ -72,7 +79,7 @@ record TokenGate(Tokens tokens, RuleBook rules, BooleanSupplier hasLeader) imple
         CompletableFuture<?> allowed = admit(route, call);
         if (isOperatorsChange(route) && !worksAlone(route, call.principal().name())) {
             allowed = allowed.thenCompose(_ -> rules.current())
-                    .thenApply(current -> current.require(call.principal(), levelFor(route), Scope.CATALOG));
+                    .thenAccept(current -> require(current, call.principal(), route, call));
         }
         return allowed.thenCompose(_ -> route.handler().apply(call));
     }
@@ -97,13 +104,13 @@ record TokenGate(Tokens tokens, RuleBook rules, BooleanSupplier hasLeader) imple
                 rejection.reason() + ". Nothing was changed now; send it again with a new token");
     }
 
-    private CompletableFuture<Principal> check(Route route, Bearer bearer) {
+    private CompletableFuture<Principal> check(Route route, Call call, Bearer bearer) {
         Function<Rules, Principal> check = current -> {
             Principal principal = tokens.requireValid(current, bearer);
             if (route.path().equals("/metrics")) {
                 var _ = current.require(principal, Level.READ, Scope.METRICS);
             } else if (route.access() != Access.WRITER && !isOperatorsChange(route)) {
-                var _ = current.require(principal, levelFor(route), Scope.CATALOG);
+                require(current, principal, route, call);
             }
             return principal;
         };
@@ -117,7 +124,17 @@ record TokenGate(Tokens tokens, RuleBook rules, BooleanSupplier hasLeader) imple
         return MONITORING.contains(route.path()) || (RESCUE.contains(route.path()) && principal.equals(Rules.ADMIN));
     }
 
-    private static Level levelFor(Route route) {
-        return route.access() == Access.ADMIN ? Level.ADMIN : Level.NONE;
+    private static void require(Rules current, Principal principal, Route route, Call call) {
+        if (route.access() == Access.READER && ACROSS_WAREHOUSES.contains(route.path()) && current.knows(principal)) {
+            var _ = current.require(principal, List.of());
+        } else if (route.path().equals(KEY) && !call.warehouse().isFirst()) {
+            // A dropped warehouse has no grants, and still answers each principal's own keys.
+            var _ = current.require(principal, List.of());
+        } else {
+            var _ = current.require(
+                    principal,
+                    route.access() == Access.READER ? Level.NONE : Level.ADMIN,
+                    route.access() == Access.ADMIN ? Scope.CATALOG : Scope.whole(call.warehouse()));
+        }
     }
 }

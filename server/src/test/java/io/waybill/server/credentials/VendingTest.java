@@ -9,9 +9,11 @@ import com.sun.net.httpserver.HttpServer;
 import io.waybill.catalog.Principal;
 import io.waybill.catalog.names.TableDirectories;
 import io.waybill.ledger.UnavailableException;
+import io.waybill.protocol.WarehouseId;
 import io.waybill.server.http.Urls;
 import io.waybill.storage.s3.Sts;
 import io.waybill.tables.Refusal;
+import io.waybill.tables.memory.SharedCaches;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -61,7 +63,7 @@ class VendingTest {
         sts.start();
         String endpoint = "http://127.0.0.1:" + sts.getAddress().getPort();
         vending = new Vending(
-                new Sts(
+                () -> new Sts(
                         Map.of(
                                 "s3.endpoint",
                                 endpoint,
@@ -74,10 +76,12 @@ class VendingTest {
                         endpoint),
                 null,
                 new Terms(
+                        WarehouseId.FIRST,
                         Duration.ofHours(1),
                         new NamespaceSetting(Map.of(List.of(), ROLE, List.of("pay"), OWN_ROLE)),
                         new NamespaceSetting(Map.of(List.of("pay"), KMS_KEY)),
                         null),
+                new SharedCaches(),
                 now::get);
     }
 

@@ -14,6 +14,7 @@ import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Takeover;
 import io.waybill.ledger.UnavailableException;
 import io.waybill.ledger.memory.MemoryLedger;
+import io.waybill.protocol.WarehouseId;
 import io.waybill.server.http.Rejection;
 import io.waybill.server.security.Grant.Level;
 import java.util.ArrayList;
@@ -286,7 +287,7 @@ class RevocationsTest {
         List<Edit> rows = backUp();
         String id = book.current().join().accounts().get("etl").id();
         editor.rotate(ADMIN, "etl", Tokens.hash("lost"));
-        rows.add(new RuleRows.Account("etl", id, Tokens.hash("given again")).put());
+        rows.add(new RuleRows.Account("etl", id, Tokens.hash("given again"), WarehouseId.FIRST).put());
 
         restore(rows);
 

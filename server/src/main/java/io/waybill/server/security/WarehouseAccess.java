@@ -1,0 +1,70 @@
+package io.waybill.server.security;
+
+import io.waybill.catalog.Principal;
+import io.waybill.catalog.keys.Transaction;
+import io.waybill.catalog.warehouses.WarehouseRow;
+import io.waybill.ledger.Edit;
+import io.waybill.ledger.Rows;
+import io.waybill.protocol.WarehouseId;
+import io.waybill.server.security.Grant.Level;
+import io.waybill.server.security.RuleRows.Account;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What the rules say about whole warehouses, and what becomes of the rules when one ends. */
+public final class WarehouseAccess {
+    /** On a cluster without authentication. */
+    static final WarehouseAccess OPEN = new WarehouseAccess(null);
+
+    private final @Nullable Rules rules;
+
+    WarehouseAccess(@Nullable Rules rules) {
+        this.rules = rules;
+    }
+
+    /** Whether a principal has any grant in it. */
+    public boolean shows(WarehouseId warehouse, Principal principal) {
+        return rules == null || rules.allows(principal, Level.NONE, Scope.whole(warehouse));
+    }
+
+    /** The admins of the first warehouse are the cluster's. */
+    public boolean isAdmin(WarehouseId warehouse, Principal principal) {
+        return rules == null || rules.allows(principal, Level.ADMIN, Scope.whole(warehouse));
+    }
+
+    /** Rejects a principal that is not its admin, and lets the transaction apply only while the principal is. */
+    public void requireAdmin(WarehouseId warehouse, Principal principal, Transaction transaction) {
+        if (rules != null) {
+            rules.require(principal, Level.ADMIN, Scope.whole(warehouse)).forEach(transaction::require);
+        }
+    }
+
+    /** Ends the grants and groups of a warehouse that is being dropped, so that none passes to the next of its name. */
+    public static void close(WarehouseRow warehouse, Transaction transaction) {
+        edit(transaction, RuleRows.closure(warehouse, rulesIn(transaction)));
+    }
+
+    /** Removes the principals of a warehouse that is being erased. */
+    public static void forget(WarehouseId warehouse, Transaction transaction) {
+        edit(
+                transaction,
+                rulesIn(transaction).accounts().values().stream()
+                        .filter(account -> account.warehouse().equals(warehouse))
+                        .<Edit>map(account -> new Edit.Delete(Account.key(account.name())))
+                        .toList());
+    }
+
+    private static Rules rulesIn(Transaction transaction) {
+        var _ = transaction.get(RuleRows.VERSION);
+        Rows rows = transaction.uncheckedRows();
+        return RuleRows.read(rows);
+    }
+
+    /** Any row of access would say that the cluster has authentication, so one without rules gets none. */
+    private static void edit(Transaction transaction, List<Edit> edits) {
+        if (!edits.isEmpty()) {
+            transaction.edit(edits);
+            transaction.put(RuleRows.VERSION, RuleRows.newVersion());
+        }
+    }
+}

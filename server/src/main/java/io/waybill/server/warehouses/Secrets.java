@@ -1,0 +1,104 @@
+package io.waybill.server.warehouses;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import com.nimbusds.jose.EncryptionMethod;
+import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JWEAlgorithm;
+import com.nimbusds.jose.JWEHeader;
+import com.nimbusds.jose.JWEObject;
+import com.nimbusds.jose.Payload;
+import com.nimbusds.jose.crypto.DirectDecrypter;
+import com.nimbusds.jose.crypto.DirectEncrypter;
+import io.waybill.catalog.keys.Transaction;
+import io.waybill.catalog.warehouses.WarehouseRows;
+import io.waybill.ledger.Ledger;
+import io.waybill.ledger.Rows;
+import io.waybill.tables.files.Parallel;
+import java.text.ParseException;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.Set;
+
+/**
+ * Encrypts warehouses' storage secrets before they reach the log, and so the nodes' disks, backups and the archive. The keys are in
+ * the nodes' settings alone. A secret is stored as a JWE, with AES-256-GCM and its key's fingerprint.
+ */
+public final class Secrets {
+    private static final int FINGERPRINT_DIGITS = 16;
+
+    /** By fingerprint. The first encrypts. */
+    private final SequencedMap<String, byte[]> keys = new LinkedHashMap<>();
+
+    /** @param settings long and random, so a fast hash is enough */
+    public Secrets(List<String> settings) {
+        for (String setting : settings) {
+            var keyed = Hashing.hmacSha256(setting.getBytes(UTF_8));
+            keys.put(
+                    keyed.hashString("fingerprint", UTF_8).toString().substring(0, FINGERPRINT_DIGITS),
+                    keyed.hashString("storage secrets", UTF_8).asBytes());
+        }
+    }
+
+    /** Records which keys a member has, unless the rows say so already. */
+    public void declare(Ledger ledger, String member) {
+        byte[] own = String.join(",", keys.keySet()).getBytes(UTF_8);
+        if (!Arrays.equals(own, declaredBy(member, ledger.rows()))) {
+            Transaction transaction = new Transaction(ledger.rows());
+            transaction.put(WarehouseRows.keysOf(member), own);
+            Parallel.await(ledger.propose(transaction.command(null)));
+        }
+    }
+
+    /** Refuses to go on if some member could not read what this node encrypts. */
+    void requireSharedBy(Set<String> members, Rows rows) {
+        checkArgument(
+                !keys.isEmpty(),
+                "A warehouse's keys are stored encrypted. Give every node the same setting 'secrets.keys', of 32 or more random characters");
+        List<String> lacking = members.stream()
+                .filter(member -> !new String(declaredBy(member, rows), UTF_8)
+                        .contains(keys.firstEntry().getKey()))
+                .sorted()
+                .toList();
+        checkArgument(lacking.isEmpty(), "The members %s lack the first of this node's 'secrets.keys'", lacking);
+    }
+
+    String encrypt(String secret) {
+        JWEObject sealed = new JWEObject(
+                new JWEHeader.Builder(JWEAlgorithm.DIR, EncryptionMethod.A256GCM)
+                        .keyID(keys.firstEntry().getKey())
+                        .build(),
+                new Payload(secret));
+        try {
+            sealed.encrypt(new DirectEncrypter(keys.firstEntry().getValue()));
+        } catch (JOSEException e) {
+            throw new IllegalStateException(e);
+        }
+        return sealed.serialize();
+    }
+
+    /** @throws IllegalArgumentException if this node lacks the key */
+    public String decrypt(String stored) {
+        try {
+            JWEObject sealed = JWEObject.parse(stored);
+            byte[] key = keys.get(sealed.getHeader().getKeyID());
+            checkArgument(
+                    key != null,
+                    "The warehouse's secret was encrypted with a key that is not among this node's 'secrets.keys'."
+                            + " Add that key, or set the secret again with `waybill warehouse alter`");
+            sealed.decrypt(new DirectDecrypter(key));
+            return sealed.getPayload().toString();
+        } catch (ParseException | JOSEException e) {
+            throw new IllegalStateException("A warehouse's stored secret is damaged", e);
+        }
+    }
+
+    private static byte[] declaredBy(String member, Rows rows) {
+        byte[] row = rows.get(WarehouseRows.keysOf(member));
+        return row == null ? new byte[0] : row;
+    }
+}
