@@ -72,23 +72,23 @@ class CommitCostTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             # Table | Request      | Ledger reads | Edits | Storage reads | Storage writes | At most, KB
-            PLAIN   | OUR_APPEND   |           14 |     8 |             1 |              2 |         205
+            PLAIN   | OUR_APPEND   |           15 |     5 |             1 |              2 |         205
             PLAIN   | OUR_LOAD     |            2 |     0 |             0 |              0 |          35
-            PLAIN   | STOCK_APPEND |           17 |     9 |             3 |              1 |         330
+            PLAIN   | STOCK_APPEND |           18 |     5 |             3 |              1 |         330
             PLAIN   | STOCK_LOAD   |            2 |     0 |             0 |              0 |          25
-            PLAIN   | ROW_DELTA    |           21 |    10 |             5 |              1 |         415
-            PLAIN   | OVERWRITE    |           21 |    11 |             4 |              1 |         400
-            PLAIN   | EXPIRY       |           17 |    13 |             0 |              1 |         225
-            WIDE    | OUR_APPEND   |           14 |     8 |             1 |              2 |         280
-            WIDE    | STOCK_APPEND |           17 |     9 |             3 |              1 |         375
+            PLAIN   | ROW_DELTA    |           22 |     6 |             5 |              1 |         415
+            PLAIN   | OVERWRITE    |           22 |     7 |             4 |              1 |         400
+            PLAIN   | EXPIRY       |           18 |    10 |             0 |              1 |         225
+            WIDE    | OUR_APPEND   |           15 |     5 |             1 |              2 |         280
+            WIDE    | STOCK_APPEND |           18 |     5 |             3 |              1 |         375
             WIDE    | STOCK_LOAD   |            2 |     0 |             0 |              0 |          25
-            WIDE    | LARGE_APPEND |          212 |   107 |           100 |              2 |        4570
-            MANAGED | OUR_APPEND   |           14 |     8 |             1 |              2 |         205
-            MANAGED | STOCK_APPEND |           17 |     9 |             3 |              1 |         330
+            WIDE    | LARGE_APPEND |          213 |   104 |           100 |              2 |        4570
+            MANAGED | OUR_APPEND   |           15 |     5 |             1 |              2 |         205
+            MANAGED | STOCK_APPEND |           18 |     5 |             3 |              1 |         330
             MANAGED | STOCK_LOAD   |            2 |     0 |             0 |              0 |          20
-            COLD    | OUR_APPEND   |           45 |     8 |             2 |              2 |         310
-            COLD    | STOCK_APPEND |           52 |     9 |             4 |              1 |         450
-            COLD    | STOCK_LOAD   |           19 |     0 |             0 |              0 |         115
+            COLD    | OUR_APPEND   |           44 |     5 |             2 |              2 |         310
+            COLD    | STOCK_APPEND |           50 |     5 |             4 |              1 |         450
+            COLD    | STOCK_LOAD   |           16 |     0 |             0 |              0 |         115
             """)
     void aRequestCostsWhatIsStated(
             Shape shape, Kind kind, int reads, int edits, int storageReads, int storageWrites, long kilobytes) {

@@ -6,6 +6,7 @@ import com.google.common.reflect.Reflection;
 import io.waybill.catalog.owner.Changed;
 import io.waybill.ledger.Command;
 import io.waybill.ledger.Ledger;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -74,6 +75,7 @@ class IdleTablesTest {
     }
 
     private void sweep(Runnable beforeFirstCommand) {
+        catalog.advance(Duration.ofMinutes(1));
         commands.clear();
         catalog.newNode(Reflection.newProxy(Ledger.class, (_, method, arguments) -> {
                     if (method.getName().equals("propose")) {

@@ -76,6 +76,11 @@ public enum FormatLevel {
         return isAtLeast(V4);
     }
 
+    /** A node of 0.5.0 could not read a head that holds the ref {@code main} and its logs' newest entries, nor an abbreviated snapshot. */
+    public boolean packsVersions() {
+        return isAtLeast(V4);
+    }
+
     public boolean isAtLeast(FormatLevel other) {
         return compareTo(other) >= 0;
     }

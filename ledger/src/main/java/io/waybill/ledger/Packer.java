@@ -57,9 +57,14 @@ public final class Packer {
 
     /** The bytes alone. */
     public Packer raw(byte[] value) {
-        reserve(value.length);
-        System.arraycopy(value, 0, buffer, size, value.length);
-        size += value.length;
+        return raw(value, 0, value.length);
+    }
+
+    /** Those in {@code [from, to)} alone. */
+    public Packer raw(byte[] value, int from, int to) {
+        reserve(to - from);
+        System.arraycopy(value, from, buffer, size, to - from);
+        size += to - from;
         return this;
     }
 

@@ -7,16 +7,21 @@ import io.waybill.ledger.KeyTag;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Rows;
 import io.waybill.ledger.Unpacker;
+import io.waybill.tables.state.Head;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.function.Consumer;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The row that says that a table has changed since the janitor last finished with it. Every commit that lands writes
- * it. The name in it only says which node should look.
+ * it or requires it. The name in it only says which node should look.
  */
 public record Changed(long tableId, TableIdentifier name) {
+    /** For so long after a change the row stays, so that a busy table's commits need not write it again and again. */
+    private static final Duration STAYS = Duration.ofMinutes(1);
+
     public static byte[] key(long tableId) {
         return prefix().number(tableId).pack();
     }
@@ -36,6 +41,20 @@ public record Changed(long tableId, TableIdentifier name) {
 
     public void record(Transaction transaction) {
         transaction.put(key(tableId), Names.write(name, new Packer()).pack());
+    }
+
+    /** As {@link #record}, for a commit. It relies on the row only while the janitor is far from deleting it. */
+    void keep(Transaction transaction, Head base, long nowMillis) {
+        if (isRecent(base, nowMillis + STAYS.toMillis() / 2) && isStored().holds(transaction.uncheckedRows())) {
+            transaction.require(isStored());
+        } else {
+            record(transaction);
+        }
+    }
+
+    /** Whether a table's row is to stay, even if the janitor has finished with this version. */
+    public static boolean isRecent(Head head, long nowMillis) {
+        return nowMillis - head.updatedAtMillis() < STAYS.toMillis();
     }
 
     /** The condition that the row still holds this name. */

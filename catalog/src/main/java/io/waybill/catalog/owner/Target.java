@@ -339,7 +339,7 @@ final class Target {
             Homes.isFree(name, table.definition().metadata().location(), transaction.uncheckedRows())
                     .forEach(transaction::require);
         }
-        new Changed(table.id(), name).record(transaction);
+        new Changed(table.id(), name).keep(transaction, draft.base(), draft.nowMillis());
         return table;
     }
 

@@ -288,7 +288,11 @@ public final class Janitor {
             table = pipeline.filed(tableId);
         }
         // It is null if another job has erased it meanwhile.
-        if (table != null && table.head().file() != null && !expiring && Changed.of(ledger.rows(), tableId) != null) {
+        if (table != null
+                && table.head().file() != null
+                && !expiring
+                && !Changed.isRecent(table.head(), ledger.now())
+                && Changed.of(ledger.rows(), tableId) != null) {
             basis.require(table.head().isCurrent(tableId));
             basis.require(changed.isStored()); // A rename makes no version, but asks for another look.
             basis.delete(Changed.key(tableId));

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.primitives.Longs;
+import io.waybill.ledger.FormatLevel;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Unpacker;
 import io.waybill.tables.Invariant;
@@ -73,6 +74,10 @@ public final class Draft {
     private final Map<String, SnapshotRef> baseRefs;
     private final Refs refs;
     private final DraftWindow window;
+
+    /** Whether its head has an {@link Inline} part. */
+    private final boolean isPacked;
+
     private final Set<String> touchedRefs = new LinkedHashSet<>();
 
     /** By the id of each snapshot that it adds: the time for the snapshot log. */
@@ -116,7 +121,9 @@ public final class Draft {
         this.nowMillis = nowMillis;
         this.rows = rows;
 
-        this.lists = new DraftLists(tableId, version, table, rows);
+        this.isPacked = base.inline() != null
+                || FormatLevel.of(rows.get(FormatLevel.key())).packsVersions();
+        this.lists = new DraftLists(tableId, version, table, rows, isPacked);
         this.definedAt = base.definedAt();
         this.lastSequenceNumber = base.lastSequenceNumber();
         this.nextRowId = base.nextRowId();
@@ -177,7 +184,7 @@ public final class Draft {
                 isNew() && rows.edits().all().isEmpty() && firstVersion > 0,
                 "Only an untouched new table may choose its first version");
         version = firstVersion;
-        lists = new DraftLists(tableId, version, null, rows);
+        lists = new DraftLists(tableId, version, null, rows, isPacked);
     }
 
     /** Has its metadata file outnumber another, even if its version does not. */
@@ -440,13 +447,17 @@ public final class Draft {
         }
         touchedRefs.add(name);
         refs.set(name, ref);
-        rows.put(refKey(name), RefJson.of(ref).getBytes(UTF_8));
+        if (hasOwnRow(name)) {
+            rows.put(refKey(name), RefJson.of(ref).getBytes(UTF_8));
+        }
     }
 
     public void removeRef(String name) {
         touchedRefs.add(name);
         refs.set(name, null);
-        rows.delete(refKey(name));
+        if (hasOwnRow(name)) {
+            rows.delete(refKey(name));
+        }
     }
 
     public void removeSnapshots(Collection<Long> snapshotIds) {
@@ -537,14 +548,12 @@ public final class Draft {
         loggedAtMillis = Math.max(loggedAtMillis, atMillis);
         newestEntryMillis = Math.max(newestEntryMillis, atMillis);
         mainMoved &= !Objects.equals(headOf(SnapshotRef.MAIN_BRANCH), snapshotId);
-        String json = "{\"timestamp-ms\":" + atMillis + ",\"snapshot-id\":" + snapshotId + "}";
-        lists.add(ListKind.SNAPSHOT_LOG, snapshotId, json.getBytes(UTF_8));
+        lists.logSnapshot(snapshotId, atMillis);
     }
 
     public void logMetadataFile(String file, long atMillis) {
         newestEntryMillis = Math.max(newestEntryMillis, atMillis);
-        String json = "{\"timestamp-ms\":" + atMillis + ",\"metadata-file\":" + MetadataJson.quote(file) + "}";
-        lists.add(ListKind.METADATA_LOG, Receipt.NO_SNAPSHOT, json.getBytes(UTF_8));
+        lists.logFile(file, atMillis, definition().metadataDirectory());
     }
 
     /** Makes an existing file this version's metadata file. */
@@ -561,7 +570,7 @@ public final class Draft {
             HeadTag.follow(this);
         }
         // A version that only records a file shows the table as it was.
-        boolean changed = !rows.edits().all().isEmpty();
+        boolean changed = !touchedRefs.isEmpty() || !rows.edits().all().isEmpty();
         Long main = headOf(SnapshotRef.MAIN_BRANCH);
         if (mainMoved && main != null) {
             passedOver.stream().filter(lineage::retains).forEach(this::logMain);
@@ -601,10 +610,14 @@ public final class Draft {
                 file != null ? nowMillis : base.filedAtMillis(),
                 lists.firstOrdinals(),
                 lists.sizes(),
-                excerpt != null ? excerpt.window() : rule == null ? null : window.carried(rule));
+                excerpt != null ? excerpt.window() : rule == null ? null : window.carried(rule),
+                lists.inline(refs, definition().metadataDirectory()));
         VersionInvariants.checkCounters(base, head);
         VersionInvariants.checkRefs(refs, expired);
-        rows.put(Head.key(tableId), head.row());
+        rows.put(Head.key(tableId), head.row(tableId));
+        if (isPacked && base.inline() == null && baseRefs.containsKey(SnapshotRef.MAIN_BRANCH)) {
+            rows.delete(refKey(SnapshotRef.MAIN_BRANCH));
+        }
         FormerHeads.note(this, baseRefs, touchedRefs);
         refs.compact();
         TableState table = new TableState(
@@ -711,6 +724,10 @@ public final class Draft {
             throw Refusal.badRequest("Sequence numbers, row ids and row counts must lie between 0 and 2^62");
         }
         return value;
+    }
+
+    private boolean hasOwnRow(String ref) {
+        return !isPacked || !ref.equals(SnapshotRef.MAIN_BRANCH);
     }
 
     private byte[] refKey(String name) {

@@ -3,6 +3,7 @@ package io.waybill.tables.state;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.ListMultimap;
+import io.waybill.tables.Invariant;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashSet;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.apache.iceberg.SnapshotRef;
 import org.jspecify.annotations.Nullable;
 
 /** A draft's history lists. Each change goes to the rows at once, and to the list in memory when that is next needed. */
@@ -24,10 +26,12 @@ final class DraftLists {
 
     private final Map<ListKind, Long> indexedFrom = new EnumMap<>(ListKind.class);
 
+    private final @Nullable DraftPages pages;
     private long nextOrdinal;
     private boolean gapped;
 
-    DraftLists(long tableId, long version, @Nullable TableState base, Overlay rows) {
+    DraftLists(long tableId, long version, @Nullable TableState base, Overlay rows, boolean isPacked) {
+        this.pages = isPacked ? new DraftPages(tableId, version, base == null ? Head.NONE : base.head(), rows) : null;
         this.tableId = tableId;
         this.rows = rows;
         this.nextOrdinal = Entry.firstOrdinalOf(version);
@@ -38,13 +42,41 @@ final class DraftLists {
 
     /** Returns the new entry's ordinal. */
     long add(ListKind kind, long snapshotId, byte[] json) {
-        Entry entry = new Entry(nextOrdinal++, snapshotId, json);
+        return add(kind, new Entry(nextOrdinal++, snapshotId, json));
+    }
+
+    void logSnapshot(long snapshotId, long atMillis) {
+        ListKind log = ListKind.SNAPSHOT_LOG;
+        long ordinal = add(log, LogPage.snapshotEntry(nextOrdinal++, atMillis, snapshotId));
+        if (pages != null && pages.holds(ordinal)) {
+            pages.set(log, pages.open(log, "").plusSnapshot(ordinal, atMillis, snapshotId));
+        }
+    }
+
+    /** @param directory where the table's files are likely to be */
+    void logFile(String file, long atMillis, String directory) {
+        ListKind log = ListKind.METADATA_LOG;
+        long ordinal = add(log, LogPage.fileEntry(nextOrdinal++, atMillis, file));
+        if (pages != null && pages.holds(ordinal)) {
+            pages.set(log, pages.open(log, directory).plusFile(ordinal, atMillis, file, tableId));
+        }
+    }
+
+    private long add(ListKind kind, Entry entry) {
         added.computeIfAbsent(kind, _ -> new ArrayList<>()).add(entry);
-        rows.put(kind.key(tableId, entry.ordinal()), entry.row());
+        if (hasOwnRow(kind, entry.ordinal())) {
+            rows.put(
+                    kind.key(tableId, entry.ordinal()),
+                    pages != null && kind == ListKind.SNAPSHOTS ? entry.abbreviatedRow() : entry.row());
+        }
         if (indexes.containsKey(kind)) {
-            indexes.get(kind).put(snapshotId, entry.ordinal());
+            indexes.get(kind).put(entry.snapshotId(), entry.ordinal());
         }
         return entry.ordinal();
+    }
+
+    private boolean hasOwnRow(ListKind kind, long ordinal) {
+        return pages == null || !kind.isLog() || !pages.holds(ordinal);
     }
 
     HistoryList get(ListKind kind) {
@@ -54,7 +86,14 @@ final class DraftLists {
         if (gone != null) {
             List<Long> ordinals = gone.stream().sorted().toList();
             list = list.minus(ordinals);
-            gapped |= list.firstOrdinalOr(Long.MAX_VALUE) < ordinals.getLast();
+            long first = list.firstOrdinalOr(nextOrdinal);
+            gapped |= first < ordinals.getLast();
+            if (pages != null && kind.isLog()) {
+                // Rows that another node has removed meanwhile confuse an unread list, but that draft cannot land.
+                Invariant.check(
+                        first > ordinals.getLast() || !list.isInMemory(), "A log must lose only its oldest entries");
+                pages.deleteBefore(kind, ordinals, first);
+            }
         }
         lists.put(kind, list);
         return list;
@@ -87,15 +126,18 @@ final class DraftLists {
 
     /** The ordinals that an earlier search found for some snapshots, and that the list still has. */
     List<Long> remaining(ListKind kind, Set<Long> snapshotIds, Mentions mentions) {
+        long first = get(kind).firstOrdinalOr(nextOrdinal);
         return mentions.ordinals(kind, snapshotIds)
-                .filter(ordinal -> rows.get(kind.key(tableId, ordinal)) != null)
+                .filter(ordinal -> kind.isLog() ? ordinal >= first : rows.get(kind.key(tableId, ordinal)) != null)
                 .toList();
     }
 
     void remove(ListKind kind, List<Long> ordinals) {
         for (long ordinal : ordinals) {
             removed.computeIfAbsent(kind, _ -> new HashSet<>()).add(ordinal);
-            rows.delete(kind.key(tableId, ordinal));
+            if (hasOwnRow(kind, ordinal)) {
+                rows.delete(kind.key(tableId, ordinal));
+            }
         }
     }
 
@@ -113,6 +155,24 @@ final class DraftLists {
 
     long[] sizes() {
         return Stream.of(ListKind.values()).mapToLong(kind -> get(kind).size()).toArray();
+    }
+
+    /** What the head is to hold, or null if the draft is not packed. The logs must be complete. */
+    @Nullable
+    Inline inline(Map<String, SnapshotRef> refs, String directory) {
+        if (pages == null) {
+            return null;
+        }
+        for (ListKind log : List.of(ListKind.SNAPSHOT_LOG, ListKind.METADATA_LOG)) {
+            pages.storeFull(log, get(log).firstOrdinalOr(nextOrdinal));
+        }
+        SnapshotRef main = refs.get(SnapshotRef.MAIN_BRANCH);
+        return new Inline(
+                main,
+                refs.size() > (main == null ? 0 : 1),
+                pages.pagedFrom(),
+                pages.open(ListKind.SNAPSHOT_LOG, ""),
+                pages.open(ListKind.METADATA_LOG, directory));
     }
 
     Map<ListKind, HistoryList> finish() {

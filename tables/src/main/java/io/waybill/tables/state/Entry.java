@@ -25,8 +25,7 @@ public record Entry(long ordinal, long snapshotId, byte[] json) {
     }
 
     static Entry read(long ordinal, byte[] row) {
-        Unpacker in = new Unpacker(row);
-        return new Entry(ordinal, in.fixed(), in.rest());
+        return new Entry(ordinal, new Unpacker(row).fixed(), Abbreviations.expand(row, Long.BYTES));
     }
 
     static long length(List<Entry> entries) {
@@ -57,6 +56,14 @@ public record Entry(long ordinal, long snapshotId, byte[] json) {
     }
 
     byte[] row() {
-        return new Packer().fixed(snapshotId).raw(json).pack();
+        return begin().raw(json).pack();
+    }
+
+    byte[] abbreviatedRow() {
+        return Abbreviations.shorten(json, begin()).pack();
+    }
+
+    private Packer begin() {
+        return new Packer(Long.BYTES + json.length).fixed(snapshotId);
     }
 }

@@ -51,9 +51,9 @@ final class FileLimit {
             long first = head.firstOrdinals()[kind.ordinal()];
             // Writers change, so the list is taken to be like the heavier of its two ends.
             double perEntry = Math.max(
-                    bytesPerEntry(kind.page(rows, tableId, first, Long.MAX_VALUE, SAMPLE_BYTES), compressed),
+                    bytesPerEntry(kind.page(rows, tableId, head, first, Long.MAX_VALUE, SAMPLE_BYTES), compressed),
                     bytesPerEntry(
-                            kind.page(rows, tableId, Math.max(first, recent), Long.MAX_VALUE, SAMPLE_BYTES),
+                            kind.page(rows, tableId, head, Math.max(first, recent), Long.MAX_VALUE, SAMPLE_BYTES),
                             compressed));
             bytes += perEntry * head.sizes()[kind.ordinal()];
         }

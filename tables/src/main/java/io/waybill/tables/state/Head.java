@@ -3,6 +3,7 @@ package io.waybill.tables.state;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.waybill.ledger.Condition;
+import io.waybill.ledger.FormatLevel;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Rows;
 import io.waybill.ledger.Unpacker;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param filedAtMillis when a version last had one
  * @param firstOrdinals where each {@link ListKind} starts, and {@code sizes} how many entries it has
  * @param window null if its metadata file holds all of its history
+ * @param inline null unless it was written since {@link FormatLevel#packsVersions} came into force
  */
 public record Head(
         long version,
@@ -39,13 +41,16 @@ public record Head(
         long filedAtMillis,
         long[] firstOrdinals,
         long[] sizes,
-        @Nullable Window window) {
+        @Nullable Window window,
+        @Nullable Inline inline) {
 
     /** Before a table's first version. */
     public static final Head NONE =
-            new Head(0, 0, 0, 0, 0, 0, 0, 0, 0, null, 0, perList(() -> 0), perList(() -> 0), null);
+            new Head(0, 0, 0, 0, 0, 0, 0, 0, 0, null, 0, perList(() -> 0), perList(() -> 0), null, null);
 
-    private static final int FORMAT = 1;
+    private static final int PLAIN = 1;
+    private static final int WITH_INLINE = 2;
+    private static final int USUAL_BYTES = 768;
 
     /** The head of a table, or null if there is no such table. */
     public static @Nullable Head read(Rows rows, long tableId) {
@@ -57,8 +62,17 @@ public record Head(
             return null;
         }
         Unpacker in = new Unpacker(row);
-        checkState(in.tag() == FORMAT, "Table %s is stored in a format that this release does not know", tableId);
+        int format = in.tag();
+        checkState(
+                format == PLAIN || format == WITH_INLINE,
+                "Table %s is stored in a format that this release does not know",
+                tableId);
+        long version = in.number();
+        long stamp = in.number();
+        Inline inline = format == WITH_INLINE ? Inline.read(in) : null;
         return new Head(
+                version,
+                stamp,
                 in.number(),
                 in.number(),
                 in.number(),
@@ -66,13 +80,12 @@ public record Head(
                 in.number(),
                 in.number(),
                 in.number(),
-                in.number(),
-                in.number(),
-                in.flag() ? in.text() : null,
+                FileNames.read(in, directoryOf(inline), tableId),
                 in.number(),
                 perList(in::number),
                 perList(in::number),
-                in.hasMore() ? Window.read(in) : null);
+                in.hasMore() ? Window.read(in) : null,
+                inline);
     }
 
     static byte[] key(long tableId) {
@@ -93,7 +106,7 @@ public record Head(
     public Condition isCurrent(long tableId) {
         return version == 0
                 ? new Condition.Absent(key(tableId))
-                : new Condition.StartsWith(key(tableId), identity().pack());
+                : new Condition.StartsWith(key(tableId), identity(new Packer()).pack());
     }
 
     public @Nullable WindowRule windowRule() {
@@ -109,19 +122,24 @@ public record Head(
         return earlier > 0 && earlier >= gappedAt && earlier <= version;
     }
 
-    byte[] row() {
-        Packer out = identity()
-                .number(definedAt)
+    /** The first ordinal past this version's. */
+    long endOfOrdinals() {
+        return Entry.firstOrdinalOf(version + 1);
+    }
+
+    byte[] row(long tableId) {
+        Packer out = identity(new Packer(USUAL_BYTES));
+        if (inline != null) {
+            inline.write(out);
+        }
+        out.number(definedAt)
                 .number(gappedAt)
                 .number(lastSequenceNumber)
                 .number(nextRowId)
                 .number(snapshotsAdded)
                 .number(updatedAtMillis)
-                .number(loggedAtMillis)
-                .flag(file != null);
-        if (file != null) {
-            out.text(file);
-        }
+                .number(loggedAtMillis);
+        FileNames.write(file, directoryOf(inline), tableId, out);
         out.number(filedAtMillis);
         Arrays.stream(firstOrdinals).forEach(out::number);
         Arrays.stream(sizes).forEach(out::number);
@@ -137,7 +155,11 @@ public record Head(
         return values;
     }
 
-    private Packer identity() {
-        return new Packer().tag(FORMAT).number(version).number(stamp);
+    private static String directoryOf(@Nullable Inline inline) {
+        return inline == null ? "" : inline.metadataLog().directory();
+    }
+
+    private Packer identity(Packer out) {
+        return out.tag(inline == null ? PLAIN : WITH_INLINE).number(version).number(stamp);
     }
 }

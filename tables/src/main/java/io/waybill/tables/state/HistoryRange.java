@@ -65,16 +65,16 @@ public record HistoryRange(Rows rows, long tableId, ListKind kind, long version)
         return found;
     }
 
-    /** It begins no sooner than the list, since the store would have to step over every row that an expiry has deleted. */
     private void scan(long from, long to, Predicate<Entry> visitor) {
-        long first = Math.max(from, start());
-        if (first < to) {
-            kind.scanWhile(rows, tableId, first, to, visitor);
-        }
+        kind.scanWhile(rows, tableId, head(), from, to, visitor);
     }
 
     private long start() {
-        return Objects.requireNonNull(Head.read(rows, tableId)).firstOrdinals()[kind.ordinal()];
+        return head().firstOrdinals()[kind.ordinal()];
+    }
+
+    private Head head() {
+        return Objects.requireNonNull(Head.read(rows, tableId));
     }
 
     private long end() {

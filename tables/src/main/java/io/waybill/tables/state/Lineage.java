@@ -122,15 +122,23 @@ public final class Lineage {
             SnapshotRef head = refs.get(ref);
             return head == null ? null : head.snapshotId();
         }
+        // The row comes first, since the version that deletes main's puts it in the head.
         byte[] json = rows.get(RowKind.REF.of(tableId).text(ref).pack());
-        return json == null ? null : RefJson.snapshotIdIn(new String(json, UTF_8));
+        if (json != null) {
+            return RefJson.snapshotIdIn(new String(json, UTF_8));
+        }
+        Inline inline = ref.equals(SnapshotRef.MAIN_BRANCH) ? head().inline() : null;
+        SnapshotRef main = inline == null ? null : inline.main();
+        return main == null ? null : main.snapshotId();
     }
 
     /** Whether no snapshot has ever landed in the table, apart from those of a commit that is being built. */
     public boolean hasNoHistory() {
-        return requireNonNullElse(Head.parse(rows.get(Head.key(tableId)), tableId), Head.NONE)
-                        .snapshotsAdded()
-                == 0;
+        return head().snapshotsAdded() == 0;
+    }
+
+    private Head head() {
+        return requireNonNullElse(Head.parse(rows.get(Head.key(tableId)), tableId), Head.NONE);
     }
 
     public boolean retains(long snapshotId) {

@@ -122,7 +122,8 @@ public final class MetadataFiles {
             return false;
         }
         List<String> files = new ArrayList<>();
-        ListKind.METADATA_LOG.scan(rows, tableId, 0, Long.MAX_VALUE, entry -> files.add(entry.field("metadata-file")));
+        ListKind.METADATA_LOG.scan(
+                rows, tableId, head, 0, Long.MAX_VALUE, entry -> files.add(entry.field("metadata-file")));
         files.addAll(unlogged(rows, tableId));
         return (files.contains(file) || isCatalogs(file, tableId))
                 && files.stream().allMatch(other -> numberOf(other) <= numberOf(file));
@@ -173,7 +174,7 @@ public final class MetadataFiles {
         return row == null ? List.of() : new Unpacker(row).untilEnd(Unpacker::text);
     }
 
-    private static String location(String directory, boolean gzip, long tableId, long version, long stamp) {
+    static String location(String directory, boolean gzip, long tableId, long version, long stamp) {
         return directory + "/" + Strings.padStart(Long.toString(version), 5, '0') + "-" + new UUID(tableId, stamp)
                 + (gzip ? ".gz" : "") + ".metadata.json";
     }

@@ -11,9 +11,13 @@ final class RefJson {
     private RefJson() {}
 
     static String of(SnapshotRef ref) {
-        return ref.minSnapshotsToKeep() == null && ref.maxSnapshotAgeMs() == null && ref.maxRefAgeMs() == null
+        return keepsDefaults(ref)
                 ? START + ref.snapshotId() + ",\"type\":\"" + (ref.isBranch() ? "branch" : "tag") + "\"}"
                 : SnapshotRefParser.toJson(ref);
+    }
+
+    static boolean keepsDefaults(SnapshotRef ref) {
+        return ref.minSnapshotsToKeep() == null && ref.maxSnapshotAgeMs() == null && ref.maxRefAgeMs() == null;
     }
 
     static long snapshotIdIn(String json) {

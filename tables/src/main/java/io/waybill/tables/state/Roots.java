@@ -26,9 +26,9 @@ public record Roots(Ledger ledger, long tableId, int pageSize) {
             Head head = Objects.requireNonNullElse(Head.read(rows, tableId), Head.NONE);
             List<String> loose = new ArrayList<>(Stream.ofNullable(head.file()).toList());
             ListKind.METADATA_LOG.scan(
-                    rows, tableId, 0, Long.MAX_VALUE, entry -> loose.add(entry.field("metadata-file")));
+                    rows, tableId, head, 0, Long.MAX_VALUE, entry -> loose.add(entry.field("metadata-file")));
             for (ListKind kind : List.of(ListKind.STATISTICS, ListKind.PARTITION_STATISTICS)) {
-                kind.scan(rows, tableId, 0, Long.MAX_VALUE, entry -> loose.add(entry.field("statistics-path")));
+                kind.scan(rows, tableId, head, 0, Long.MAX_VALUE, entry -> loose.add(entry.field("statistics-path")));
             }
             return new Current(head, loose);
         });
@@ -65,8 +65,9 @@ public record Roots(Ledger ledger, long tableId, int pageSize) {
         return ledger.read(rows -> {
             Lineage lineage = new Lineage(tableId, new Overlay(rows, List.of()));
             NavigableMap<Long, Root> page = new TreeMap<>();
-            if (from < to) {
-                ListKind.SNAPSHOTS.scanWhile(rows, tableId, from, to, entry -> {
+            Head head = Head.read(rows, tableId);
+            if (head != null) {
+                ListKind.SNAPSHOTS.scanWhile(rows, tableId, head, from, to, entry -> {
                     page.put(
                             entry.ordinal(),
                             Root.of(SnapshotInfo.of(entry), requireNonNull(lineage.landed(entry.snapshotId()))));

@@ -129,7 +129,7 @@ public record TableCounts(
         long from = Math.max(
                 head.firstOrdinals()[ListKind.SNAPSHOTS.ordinal()],
                 head.window() == null ? 0 : head.window().first());
-        List<Entry> first = ListKind.SNAPSHOTS.page(rows, table.tableId(), from, Long.MAX_VALUE, 1);
+        List<Entry> first = ListKind.SNAPSHOTS.page(rows, table.tableId(), head, from, Long.MAX_VALUE, 1);
         if (first.isEmpty()) {
             return 0;
         }

@@ -177,9 +177,21 @@ public record TableState(
     }
 
     static Map<String, SnapshotRef> refsIn(Rows rows, long id) {
+        return refsIn(rows, id, Objects.requireNonNullElse(Head.read(rows, id), Head.NONE));
+    }
+
+    private static Map<String, SnapshotRef> refsIn(Rows rows, long id, Head head) {
         Map<String, SnapshotRef> refs = new TreeMap<>();
-        RowKind.REF.forEach(
-                rows, id, (name, json) -> refs.put(name.text(), SnapshotRefParser.fromJson(new String(json, UTF_8))));
+        Inline inline = head.inline();
+        if (inline != null && inline.main() != null) {
+            refs.put(SnapshotRef.MAIN_BRANCH, inline.main());
+        }
+        if (inline == null || inline.hasOtherRefs()) {
+            RowKind.REF.forEach(
+                    rows,
+                    id,
+                    (name, json) -> refs.put(name.text(), SnapshotRefParser.fromJson(new String(json, UTF_8))));
+        }
         return refs;
     }
 
@@ -203,7 +215,7 @@ public record TableState(
             Definition definition = known != null && known.head.definedAt() == head.definedAt()
                     ? known.definition
                     : Definition.read(rows, id);
-            Map<String, SnapshotRef> refs = refsIn(rows, id);
+            Map<String, SnapshotRef> refs = refsIn(rows, id, head);
             Lineage lineage = new Lineage(id, new Overlay(rows, List.of()));
             SnapshotRef main = refs.get(SnapshotRef.MAIN_BRANCH);
             if (main != null) {
@@ -230,8 +242,7 @@ public record TableState(
                 return null;
             }
             List<Entry> added = new ArrayList<>();
-            long next = Math.max(first, Entry.firstOrdinalOf(known.head.version() + 1));
-            kind.scan(rows, id, next, Long.MAX_VALUE, added::add);
+            kind.scan(rows, id, head, known.head.endOfOrdinals(), Long.MAX_VALUE, added::add);
             return before.from(first, head.version()).plus(added);
         }
 

@@ -174,7 +174,7 @@ final class UnreadHistory {
         front.forEach(chunk -> chunk.entries().forEach(filter));
         int[] left = {stored};
         long next = Math.clamp(last + 1, firstStored, end());
-        kind.scan(ledger.rows(), tableId, firstStored, next, filter.andThen(_ -> left[0]--));
+        kind.scan(ledger.rows(), tableId, head, firstStored, next, filter.andThen(_ -> left[0]--));
         List<Entry> rest = page(next, end(), 1);
         List<Entry> stillNamed = named.values().stream()
                 .filter(entry -> test.test(entry.ordinal()))
@@ -234,8 +234,7 @@ final class UnreadHistory {
     }
 
     private List<Entry> page(long from, long to, int bytes) {
-        long end = Math.min(to, end());
-        return from < end ? kind.page(ledger.rows(), tableId, from, end, bytes) : List.of();
+        return kind.page(ledger.rows(), tableId, head, from, to, bytes);
     }
 
     private static int count(List<Chunk> chunks) {
@@ -249,11 +248,11 @@ final class UnreadHistory {
 
     private List<Chunk> scan(Rows rows, long from) {
         Chunk.Cutter cutter = new Chunk.Cutter();
-        kind.scan(rows, tableId, from, end(), cutter::add);
+        kind.scan(rows, tableId, head, from, end(), cutter::add);
         return cutter.finish();
     }
 
     long end() {
-        return Entry.firstOrdinalOf(head.version() + 1);
+        return head.endOfOrdinals();
     }
 }
