@@ -12,6 +12,10 @@
 
   <dependencies>
     <dependency>
+      <groupId>io.waybill</groupId>
+      <artifactId>waybill-protocol</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.apache.iceberg</groupId>
       <artifactId>iceberg-core</artifactId>
     </dependency>

@@ -4,7 +4,6 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 
 /** Threads, timers and chance. The catalog gets them nowhere else, so a simulation can replay a run from its seed. */
@@ -26,16 +25,21 @@ public interface Platform extends Executor {
     /** Background work calls this before each small piece. It waits while commits wait for a core, but not for long. */
     default void giveWay() {}
 
+    /** Runs tasks at once, on whichever thread hands them in, and counts them as work of the request that asked for it. */
+    default Executor onBehalfOfCaller() {
+        return Runnable::run;
+    }
+
     /** Virtual threads and the machine's clock. */
     static Platform system() {
-        return system(() -> Duration.ZERO, task -> task);
+        return system(() -> Duration.ZERO, () -> Runnable::run);
     }
 
     /**
      * @param commitDelay how long commits are now waiting to be started
-     * @param inherit wraps each task on the thread that starts it
+     * @param payer gives {@link #onBehalfOfCaller}
      */
-    static Platform system(Supplier<Duration> commitDelay, UnaryOperator<Runnable> inherit) {
-        return new SystemPlatform(commitDelay, inherit);
+    static Platform system(Supplier<Duration> commitDelay, Supplier<Executor> payer) {
+        return new SystemPlatform(commitDelay, payer);
     }
 }

@@ -2,9 +2,9 @@ package io.waybill.catalog;
 
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 
 /** The real threads, clocks and chance of a node, for which the simulation has stand-ins. */
@@ -14,14 +14,14 @@ final class SystemPlatform implements Platform {
     private static final int MOST_PAUSES = 20;
 
     private final Supplier<Duration> commitDelay;
-    private final UnaryOperator<Runnable> inherit;
+    private final Supplier<Executor> payer;
 
     // ThreadLocalRandom is seeded from the time, and two nodes must never draw the same stamps.
     private final long salt = new java.security.SecureRandom().nextLong();
 
-    SystemPlatform(Supplier<Duration> commitDelay, UnaryOperator<Runnable> inherit) {
+    SystemPlatform(Supplier<Duration> commitDelay, Supplier<Executor> payer) {
         this.commitDelay = commitDelay;
-        this.inherit = inherit;
+        this.payer = payer;
     }
 
     @Override
@@ -33,7 +33,13 @@ final class SystemPlatform implements Platform {
 
     @Override
     public void execute(Runnable task) {
-        Thread.startVirtualThread(inherit.apply(task));
+        Executor caller = onBehalfOfCaller();
+        Thread.startVirtualThread(() -> caller.execute(task));
+    }
+
+    @Override
+    public Executor onBehalfOfCaller() {
+        return payer.get();
     }
 
     @Override

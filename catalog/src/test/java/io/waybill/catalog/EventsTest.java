@@ -245,7 +245,7 @@ class EventsTest {
                             gaveWay.set(true);
                             return Duration.ofMinutes(1);
                         },
-                        task -> task));
+                        () -> Runnable::run));
 
         assertThat(after(start)).hasSize(1000);
         assertThat(gaveWay).isFalse();

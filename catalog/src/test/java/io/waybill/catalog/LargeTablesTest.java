@@ -155,16 +155,19 @@ class LargeTablesTest {
     }
 
     private TestCatalog watched(TestCatalog plain) {
-        Platform platform = Platform.system(() -> Duration.ZERO, task -> {
-            background.register();
-            return () -> {
-                try {
-                    task.run();
-                } finally {
-                    background.arriveAndDeregister();
-                }
-            };
-        });
+        Platform platform = new ForwardingPlatform() {
+            @Override
+            public void execute(Runnable task) {
+                background.register();
+                super.execute(() -> {
+                    try {
+                        task.run();
+                    } finally {
+                        background.arriveAndDeregister();
+                    }
+                });
+            }
+        };
         Settings settings = new Settings(List.of(plain.warehouse), false, 64 << 20, 1000);
         plain.owner = new Catalog(plain.ledger, plain.io, settings, platform, request -> plain.owner.handle(request));
         return plain;

@@ -5,13 +5,11 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.random.RandomGenerator;
 
 /** A platform whose timers fire when a test moves its time, however slow the machine. Brief pauses pass by themselves. */
-public final class ManualClock implements Platform {
+public final class ManualClock extends ForwardingPlatform {
     private static final Duration BRIEF = Duration.ofMillis(10);
 
-    private final Platform system = Platform.system();
     private final AtomicLong nanos = new AtomicLong();
     private final List<Timer> timers = new CopyOnWriteArrayList<>();
 
@@ -28,14 +26,9 @@ public final class ManualClock implements Platform {
     }
 
     @Override
-    public void execute(Runnable task) {
-        system.execute(task);
-    }
-
-    @Override
     public CompletableFuture<Void> after(Duration delay) {
         if (delay.compareTo(BRIEF) < 0) {
-            return system.after(delay);
+            return super.after(delay);
         }
         Timer timer = new Timer(nanos.get() + delay.toNanos(), new CompletableFuture<>());
         timers.add(timer);
@@ -45,15 +38,5 @@ public final class ManualClock implements Platform {
     @Override
     public long nanoTime() {
         return nanos.get();
-    }
-
-    @Override
-    public long currentTimeMillis() {
-        return system.currentTimeMillis();
-    }
-
-    @Override
-    public RandomGenerator random() {
-        return system.random();
     }
 }

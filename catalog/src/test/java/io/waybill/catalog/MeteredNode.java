@@ -9,14 +9,12 @@ import io.waybill.ledger.Unpacker;
 import io.waybill.ledger.WatchedLedger;
 import io.waybill.tables.state.RowKind;
 import java.lang.management.ManagementFactory;
-import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.InputFile;
@@ -146,9 +144,7 @@ final class MeteredNode {
     }
 
     /** The JVM counts allocation only for platform threads. */
-    private final class Threads implements Platform {
-        private final Platform system = Platform.system();
-
+    private final class Threads extends ForwardingPlatform {
         @Override
         public void execute(Runnable task) {
             tasks.add(CompletableFuture.runAsync(
@@ -157,26 +153,6 @@ final class MeteredNode {
                         allocated.addAndGet(THREADS.getCurrentThreadAllocatedBytes());
                     },
                     Thread.ofPlatform().daemon()::start));
-        }
-
-        @Override
-        public CompletableFuture<Void> after(Duration delay) {
-            return system.after(delay);
-        }
-
-        @Override
-        public long nanoTime() {
-            return system.nanoTime();
-        }
-
-        @Override
-        public long currentTimeMillis() {
-            return system.currentTimeMillis();
-        }
-
-        @Override
-        public RandomGenerator random() {
-            return system.random();
         }
     }
 }

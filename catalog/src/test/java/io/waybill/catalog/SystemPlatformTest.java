@@ -13,7 +13,9 @@ class SystemPlatformTest {
     void backgroundWorkPausesWhileCommitsWaitButNotForEver(int looksWhileTheyWait, int expectedLooks) {
         AtomicInteger looks = new AtomicInteger();
 
-        Platform.system(() -> Duration.ofSeconds(looks.getAndIncrement() < looksWhileTheyWait ? 1 : 0), task -> task)
+        Platform.system(
+                        () -> Duration.ofSeconds(looks.getAndIncrement() < looksWhileTheyWait ? 1 : 0),
+                        () -> Runnable::run)
                 .giveWay();
 
         assertThat(looks).hasValue(expectedLooks);

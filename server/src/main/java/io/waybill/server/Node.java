@@ -163,7 +163,7 @@ public final class Node implements AutoCloseable {
         ClusterApi cluster =
                 new ClusterApi(config.id(), raft, liveness, security::uriOf, config.backupDirectory(), healthGauges);
 
-        platform = Platform.system(this::commitDelay, metrics.costs()::inherit);
+        platform = Platform.system(this::commitDelay, metrics.costs()::payerOfCaller);
         WarehouseOpener opener = new WarehouseOpener(
                 config, security, secrets, ledger, access, metrics, halfOfTheCores(), seams.clock());
         warehouses = openWarehouses(ledger, opener);

@@ -3,10 +3,12 @@ package io.waybill.server;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.waybill.storage.Storage;
+import io.waybill.tables.files.FileCheck;
 import io.waybill.tables.files.Parallel;
 import io.waybill.tables.files.StorageException;
 import io.waybill.tables.files.Warehouse;
@@ -14,6 +16,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -66,7 +69,7 @@ class IcebergS3GatewayTest {
                         "s3.secret-access-key", "secret",
                         "s3.retry.num-retries", "1",
                         "s3.retry.min-wait-ms", "1"));
-        warehouse = new Warehouse(io, List.of(ROOT), true, new Parallel(Runnable::run), () -> true);
+        warehouse = new Warehouse(io, List.of(ROOT), true, new Parallel(Thread::startVirtualThread), () -> true);
         marks = new BlobMarks(io, List.of(ROOT));
     }
 
@@ -99,10 +102,10 @@ class IcebergS3GatewayTest {
         body = page;
         headers = Map.of("ETag", "\"1\"", "x-amz-request-id", "1", "Content-Type", "application/json");
 
-        assertThatThrownBy(() -> warehouse
-                        .checkDataFiles(List.of(FILE), Map.of(FILE, 4096L))
-                        .forecast())
-                .isInstanceOf(StorageException.class);
+        FileCheck check = warehouse.checkDataFiles(List.of(FILE), Map.of(FILE, 4096L));
+
+        await().atMost(Duration.ofMinutes(1))
+                .untilAsserted(() -> assertThatThrownBy(check::forecast).isInstanceOf(StorageException.class));
     }
 
     static Stream<Arguments> pagesAndClients() {

@@ -6,6 +6,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -76,12 +77,21 @@ public abstract class WholeFileIO implements DelegateFileIO {
         return bytesWritten.sum();
     }
 
+    /** How long the request that has waited longest for storage to take it has waited by now. Cheap, and zero when calm. */
+    public Duration backlog() {
+        return Duration.ZERO;
+    }
+
     /** Tells of each request for a single file, on the thread that makes it. */
     public void watchRequests(Consumer<Verb> watcher) {
         this.watcher = watcher;
     }
 
-    private void count(Verb verb) {
+    protected void countWritten(long bytes) {
+        bytesWritten.add(bytes);
+    }
+
+    protected void count(Verb verb) {
         Consumer<Verb> current = watcher;
         if (current != null) {
             current.accept(verb);
@@ -355,7 +365,7 @@ public abstract class WholeFileIO implements DelegateFileIO {
                 count(Verb.PUT);
                 WholeFileIO.this.write(location, blocks);
                 stored = true;
-                bytesWritten.add(position);
+                countWritten(position);
             }
         }
 

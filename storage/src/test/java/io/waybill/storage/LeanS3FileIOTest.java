@@ -57,6 +57,56 @@ class LeanS3FileIOTest extends BlobServiceContract {
     }
 
     @Test
+    void requestsThatAreOnlyBegunGiveWhatTheBlockingOnesGive() {
+        LeanS3FileIO async = (LeanS3FileIO) io;
+        async.beginWrite(root + "file", new byte[] {1, 2, 3}).join();
+        async.beginWrite(root + "empty", new byte[0]).join();
+
+        assertThat(read(io, root + "file")).containsExactly(1, 2, 3);
+        assertThat(async.beginSizeOf(root + "file").join()).hasValue(3);
+        assertThat(async.beginRead(root + "file", 2).join()).containsExactly(1, 2);
+        assertThat(async.beginRead(root + "file", 100).join()).containsExactly(1, 2, 3);
+        assertThat(async.beginRead(root + "empty", 100).join()).isEmpty();
+        assertThat(async.beginSizeOf(root + "missing").join()).isEmpty();
+        assertThat(async.beginRead(root + "missing", 100).join()).isNull();
+    }
+
+    @Test
+    void requestsThatAreOnlyBegunFailInAnOutage() {
+        service.setConditions(new Conditions(0, 0, 1, 0));
+        try (LeanS3FileIO hasty = (LeanS3FileIO) openWith(Map.of("s3.retry.num-retries", "1"))) {
+            for (CompletableFuture<?> request : List.of(
+                    hasty.beginWrite(root + "file", new byte[1]),
+                    hasty.beginSizeOf(root + "file"),
+                    hasty.beginRead(root + "file", 1))) {
+                assertThatThrownBy(request::join)
+                        .hasCauseInstanceOf(UncheckedIOException.class)
+                        .hasMessageContainingAll(root + "file", "503");
+            }
+        }
+    }
+
+    /** Its reader would take the start of a file for all of it. */
+    @Test
+    void aBegunReadFailsOnAShorterRangeThanItAskedFor() {
+        Vertx vertx = Vertx.vertx();
+        HttpServer storage = vertx.createHttpServer()
+                .requestHandler(request -> request.response()
+                        .setStatusCode(206)
+                        .putHeader("etag", "\"0cc175b9c0f1b6a831c399e269772661\"")
+                        .putHeader("content-range", "bytes 0-3/8")
+                        .end("half"))
+                .listen(0, "127.0.0.1")
+                .await();
+        try (LeanS3FileIO cut =
+                (LeanS3FileIO) openWith(Map.of("s3.endpoint", "http://127.0.0.1:" + storage.actualPort()))) {
+            assertThatThrownBy(cut.beginRead(root + "file", 100)::join).hasMessageContaining("shorter range");
+        } finally {
+            vertx.close().await();
+        }
+    }
+
+    @Test
     void aThousandDeletionsAreOneRequestAndOddNamesGoAlone() {
         List<String> files = new ArrayList<>();
         Stream.of("plain", "a&b<c>", "trailing ", "line\nbreak")

@@ -98,7 +98,7 @@ public record Departures(Ledger ledger, Warehouse warehouse) {
         Uploads uploads = new Uploads(warehouse);
         for (int i = 0; i < names.size(); i++) {
             if (!found.get(i)) {
-                uploads.put(warehouse.root() + names.get(i), () -> new byte[0]);
+                uploads.put(warehouse.root() + names.get(i), new byte[0]);
             }
         }
         Parallel.await(uploads.written());

@@ -120,7 +120,7 @@ final class Step implements AutoCloseable {
     }
 
     /**
-     * Proposes it as soon as it can be, on whichever thread makes that so. Its predecessors need only have been proposed:
+     * Proposes it as soon as it can be, on whichever thread makes that so, which may be an event loop. Its predecessors need only have been proposed:
      * the log keeps their order, and if one of them fails, so does this step's condition.
      *
      * @param sharedFiles what the request wrote before this attempt, if the attempt needs it
@@ -130,7 +130,7 @@ final class Step implements AutoCloseable {
         Command command = transaction.command(claim);
         return needs(sharedFiles)
                 .whenComplete((_, _) -> stages.end(Stages.Stage.UPLOAD))
-                .thenCompose(_ -> submit(ledger, command));
+                .thenComposeAsync(_ -> submit(ledger, command), waits.platform().onBehalfOfCaller());
     }
 
     /** Waits for the verdict on what was sent, and leaves the lanes. */

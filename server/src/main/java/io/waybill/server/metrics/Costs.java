@@ -11,6 +11,7 @@ import io.waybill.storage.WholeFileIO.Verb;
 import java.lang.management.ManagementFactory;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
 /**
@@ -65,10 +66,9 @@ public final class Costs implements WatchedLedger.Watcher {
                 .register(registry);
     }
 
-    /** Has a task that another thread will run charged as the calling thread's work is. */
-    public Runnable inherit(Runnable task) {
-        Account payer = payer();
-        return () -> ScopedValue.where(PAYER, payer).run(task);
+    /** Runs tasks in place, on any thread, and has them charged as the calling thread's work is now. */
+    public Executor payerOfCaller() {
+        return ScopedValue.where(PAYER, payer())::run;
     }
 
     @Override

@@ -1,13 +1,13 @@
 package io.waybill.storage.s3;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicInteger;
+import com.google.common.base.Ticker;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Limits the requests of one kind that are under way, once storage says SlowDown. Further ones wait on their callers'
- * threads, in order. A request keeps its place through its retries, so what has begun goes before what has not.
+ * Limits the requests of one kind that are under way, once storage says SlowDown. Further ones wait, in order. A request
+ * keeps its place through its retries, so what has begun goes before what has not.
  *
  * <p>Only first tries move the limit, and it holds still where two in five are refused. So refusals that come by chance,
  * or from one table's prefix, slow nobody else down. See journal/throttled-storage.md.
@@ -20,46 +20,62 @@ final class CongestionWindow {
     /** The room that a first refusal leaves. */
     private static final int SLACK = 256;
 
-    private final Places places = new Places();
-    private final AtomicInteger underWay = new AtomicInteger();
-    private volatile int size = LARGEST;
+    private final Ticker clock;
+    private final SequencedMap<Entrant, Long> waitingSince = new LinkedHashMap<>();
+    private volatile @Nullable Long firstWaitsSince;
+    private int underWay;
+    private int size = LARGEST;
 
-    private static final class Places extends Semaphore {
-        private static final long serialVersionUID = 1;
+    interface Entrant {
+        /** Says that it has got a place after a wait. This must neither block nor call the window. */
+        void admit();
+    }
 
-        Places() {
-            super(LARGEST, true);
+    CongestionWindow(Ticker clock) {
+        this.clock = clock;
+    }
+
+    long longestWaitNanos() {
+        Long since = firstWaitsSince;
+        return since == null ? 0 : clock.read() - since;
+    }
+
+    /** Returns whether it has a place at once, and otherwise puts it in line. Whoever gets one must {@link #leave}. */
+    synchronized boolean enter(Entrant entrant) {
+        if (underWay < size) {
+            underWay++;
+            return true;
         }
+        waitingSince.put(entrant, clock.read());
+        advance();
+        return false;
+    }
 
-        void resizeBy(int change) {
-            reducePermits(Math.max(0, -change));
-            release(Math.max(0, change));
+    /** Takes an entrant out of the line. Returns false if it has got a place by now. */
+    synchronized boolean withdraw(Entrant entrant) {
+        boolean waited = waitingSince.remove(entrant) != null;
+        advance();
+        return waited;
+    }
+
+    synchronized void leave() {
+        underWay--;
+        advance();
+    }
+
+    synchronized void noteFirstReply(boolean saysSlowDown) {
+        size = saysSlowDown
+                ? Math.clamp(size - LOST_BY_SLOW_DOWN, SMALLEST, underWay + SLACK)
+                : Math.min(size + GAINED_BY_ANSWER, LARGEST);
+        advance();
+    }
+
+    private void advance() {
+        while (underWay < size && !waitingSince.isEmpty()) {
+            underWay++;
+            waitingSince.pollFirstEntry().getKey().admit();
         }
-    }
-
-    /** Returns whether it got a place in time, which it must then {@linkplain #leave leave}. */
-    boolean enter(long timeoutMillis) throws InterruptedException {
-        boolean entered = (size == LARGEST && places.tryAcquire()) || places.tryAcquire(timeoutMillis, MILLISECONDS);
-        underWay.addAndGet(entered ? 1 : 0);
-        return entered;
-    }
-
-    void leave() {
-        underWay.decrementAndGet();
-        places.release();
-    }
-
-    void noteFirstReply(boolean saysSlowDown) {
-        if (saysSlowDown) {
-            resize(underWay.get() + SLACK, -LOST_BY_SLOW_DOWN);
-        } else if (size < LARGEST) {
-            resize(LARGEST, GAINED_BY_ANSWER);
-        }
-    }
-
-    private synchronized void resize(int ceiling, int step) {
-        int next = Math.clamp((long) size + step, SMALLEST, ceiling);
-        places.resizeBy(next - size);
-        size = next;
+        firstWaitsSince =
+                waitingSince.isEmpty() ? null : waitingSince.firstEntry().getValue();
     }
 }

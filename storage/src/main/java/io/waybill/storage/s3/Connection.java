@@ -17,7 +17,6 @@ import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseDecoder;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
-import io.waybill.storage.s3.Connections.Response;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.util.ArrayList;
@@ -158,7 +157,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
         } else {
             close();
         }
-        current.succeed(new Response(response, declaredBytes, bytes));
+        current.succeed(new Response(current.request, response, declaredBytes, bytes));
     }
 
     private void fail(Throwable cause) {

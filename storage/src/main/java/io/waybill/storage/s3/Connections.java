@@ -1,9 +1,9 @@
 package io.waybill.storage.s3;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Iterables;
 import io.netty.channel.EventLoop;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
@@ -15,15 +15,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
-import org.jspecify.annotations.Nullable;
 
-/** HTTP over a few shared event loops. Each loop has pools of its own, so a request changes thread only twice. */
+/** HTTP over a few shared event loops. Each loop has pools of its own, so a request stays on one. */
 final class Connections implements AutoCloseable {
+    /** For the little that must not block a loop. Its threads are not virtual, so that marks never wait behind clients. */
+    static final Executor OFF_LOOP = Executors.newCachedThreadPool(new DefaultThreadFactory("storage-aid", true));
+
     private static final int LOOP_COUNT = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
     private static final List<EventLoop> LOOPS = Stream.<EventLoop>generate(new MultiThreadIoEventLoopGroup(
                     LOOP_COUNT, new DefaultThreadFactory("storage", true), PacedPolling.LOOPS)::next)
@@ -44,34 +48,6 @@ final class Connections implements AutoCloseable {
 
     private record Host(String name, int port, boolean secure) {}
 
-    /** The body is empty for a HEAD, and when it is longer than the limit. */
-    record Response(
-            int status,
-            long length,
-            @Nullable String date,
-            @Nullable String range,
-            @Nullable String version,
-            boolean isStorages,
-            boolean showsFile,
-            boolean describesEmptyFile,
-            boolean confirmsDeletion,
-            byte[] body) {
-        Response(HttpResponse http, long length, byte[] body) {
-            this(
-                    http.status().code(),
-                    length,
-                    http.headers().get("date"),
-                    http.headers().get("content-range"),
-                    http.headers().get("x-amz-version-id"),
-                    StorageReplies.isStorages(http.headers().names(), http.headers()::get),
-                    StorageReplies.showsFile(http.headers().names(), http.headers()::get),
-                    StorageReplies.describesEmptyFile(http.headers()::get),
-                    StorageReplies.confirmsDeletion(
-                            http.status().code(), http.headers().names(), http.headers()::get),
-                    body);
-        }
-    }
-
     Connections(S3Settings settings, long maxBodyBytes) {
         this(settings, maxBodyBytes, InetAddress::getAllByName);
     }
@@ -83,23 +59,27 @@ final class Connections implements AutoCloseable {
         this.connectionsPerLoop = Math.ceilDiv(settings.maxConnections(), LOOP_COUNT);
     }
 
-    static EventLoop busiestLoop() {
-        return LOOPS.getFirst();
+    static boolean isOnALoop() {
+        return !Thread.currentThread().isVirtual() && Iterables.any(LOOPS, EventLoop::inEventLoop);
     }
 
-    /** The result completes on an event loop, at the latest when the request times out. */
-    CompletableFuture<Response> send(S3Request request, Map<String, String> headers) {
+    /** The loop on which a new request is to make all of its tries. */
+    EventLoop chooseLoop() {
+        int loops = Math.min(1 + underWay.get() / Math.min(REQUESTS_PER_LOOP, connectionsPerLoop), LOOP_COUNT);
+        return LOOPS.get(ThreadLocalRandom.current().nextInt(loops));
+    }
+
+    /** To be called on a {@linkplain #chooseLoop loop}. The result completes there, at the latest when the try times out. */
+    CompletableFuture<Response> send(S3Request request, Map<String, String> headers, EventLoop loop) {
         if (closed) {
             return CompletableFuture.failedFuture(new IOException("The client is closed"));
         }
-        List<Pool> ofHost =
-                pools.computeIfAbsent(new Host(request.host(), request.port(), request.secure()), this::newPools);
-        int loops =
-                Math.min(1 + underWay.getAndIncrement() / Math.min(REQUESTS_PER_LOOP, connectionsPerLoop), LOOP_COUNT);
-        int loop = ThreadLocalRandom.current().nextInt(loops);
-        Exchange exchange = new Exchange(request, headers, LOOPS.get(loop), timeoutMs);
-        LOOPS.get(loop).execute(() -> ofHost.get(loop).send(exchange));
+        Exchange exchange = new Exchange(request, headers, loop, timeoutMs);
+        underWay.incrementAndGet();
         var _ = exchange.result.whenComplete((_, _) -> underWay.decrementAndGet());
+        pools.computeIfAbsent(new Host(request.host(), request.port(), request.secure()), this::newPools)
+                .get(LOOPS.indexOf(loop))
+                .send(exchange);
         return exchange.result;
     }
 

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.xml.XmlEscapers;
-import io.waybill.storage.s3.Connections.Response;
 import java.util.List;
 import java.util.stream.Collectors;
 

@@ -51,8 +51,13 @@ public final class EngineSigner {
         String query = S3Request.queryOf(parameters);
         Map<String, String> covered = new HashMap<>(headers);
         covered.put("host", origin.getRawAuthority());
-        Map<String, String> signed = signer.sign(
-                method, encoded, query, covered, headers.getOrDefault("x-amz-content-sha256", "UNSIGNED-PAYLOAD"), now);
+        Map<String, String> signed = Signer.sign(
+                method,
+                encoded,
+                query,
+                covered,
+                headers.getOrDefault("x-amz-content-sha256", "UNSIGNED-PAYLOAD"),
+                signer.stampAt(now).join());
         signed.remove("host");
         return new Signed(origin + encoded + (query.isEmpty() ? "" : "?" + query), signed);
     }

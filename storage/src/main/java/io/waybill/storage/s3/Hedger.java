@@ -3,27 +3,25 @@ package io.waybill.storage.s3;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.base.Ticker;
-import io.waybill.storage.s3.Connections.Response;
+import io.netty.channel.EventLoop;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Sends a slow request a second time, when its {@link HedgePolicy} allows, and takes the first good answer. It runs on
- * the caller's thread. The loser is left to finish, since ending it would cost its connection and might not stop it.
+ * Sends a slow request a second time, when its {@link HedgePolicy} allows, and takes the first good answer. The loser is left
+ * to finish, since ending it would cost its connection and might not stop it.
  *
  * <p>So a losing write can reach storage after its call has returned. Only a file that never has other bytes may be
- * written here, and a deletion must first {@linkplain #awaitLosers wait for the losers}, which would bring it back.
+ * written here, and a deletion must first {@linkplain #losersOf wait for the losers}, which would bring it back.
  */
 final class Hedger {
+    private static final CompletableFuture<Void> NO_LOSERS = CompletableFuture.completedFuture(null);
+
     private final Ticker clock;
-    private final ScheduledExecutorService timers;
     private final RetryBudget budget;
 
     // Apart, because a write takes longer than a read, and S3 charges twelve times as much for it.
@@ -33,40 +31,25 @@ final class Hedger {
     /** By file, the end of the writes that were sent twice and of which a try is still under way. */
     private final Map<S3Location, CompletableFuture<Void>> racingWrites = new ConcurrentHashMap<>();
 
-    /** @param isAnswer tells storage's answer, which may be that there is no such file, from an error */
-    record Call(Supplier<CompletableFuture<Response>> send, Predicate<Response> isAnswer) {}
-
-    /**
-     * @param timers an event loop of the requests. It is awake anyway, whereas a timed wait would wake the JDK's timer
-     *     thread twice for every request.
-     */
-    Hedger(Ticker clock, ScheduledExecutorService timers, RetryBudget budget) {
-        this.timers = timers;
+    Hedger(Ticker clock, RetryBudget budget) {
         this.budget = budget;
         this.clock = clock;
         this.reads = new HedgePolicy(clock, 0.1);
         this.writes = new HedgePolicy(clock, 0.04);
     }
 
-    /** Returns the first try that got an answer, or else the first try, once that has failed. */
-    CompletableFuture<Response> read(Call call) throws InterruptedException {
-        return race(reads, 0, call, _ -> {});
+    /**
+     * Gives the first try that got an answer, or else the first try, once that has failed.
+     *
+     * @param loop the calling thread, on which each try ends
+     */
+    CompletableFuture<Response> race(S3Request request, EventLoop loop, Supplier<CompletableFuture<Response>> send) {
+        return new Race(request, loop, send).winner;
     }
 
-    /** The same for an upload of so many bytes. */
-    CompletableFuture<Response> write(S3Location file, long bytes, Call call) throws InterruptedException {
-        return race(writes, bytes, call, both -> {
-            CompletableFuture<Void> all = racingWrites.merge(file, both, CompletableFuture::allOf);
-            var _ = all.thenRun(() -> racingWrites.remove(file, all));
-        });
-    }
-
-    /** Each of them ends at its timeout, at the latest. */
-    void awaitLosers(S3Location file) throws InterruptedException {
-        CompletableFuture<Void> losers = racingWrites.get(file);
-        if (losers != null) {
-            awaitEnd(losers);
-        }
+    /** Never fails. Each loser ends at its timeout, at the latest. */
+    CompletableFuture<Void> losersOf(S3Location file) {
+        return racingWrites.getOrDefault(file, NO_LOSERS);
     }
 
     void noteSlowDown() {
@@ -74,50 +57,73 @@ final class Hedger {
         writes.noteSlowDown();
     }
 
-    /** @param onHedge is given the end of both tries, which never fails */
-    private CompletableFuture<Response> race(
-            HedgePolicy policy, long bytes, Call call, Consumer<CompletableFuture<Void>> onHedge)
-            throws InterruptedException {
-        long start = clock.read();
-        long delayNanos = policy.begin(bytes).toNanos();
-        CompletableFuture<Response> first = call.send.get();
-        CompletableFuture<Response> winner = first;
-        if (!endsWithin(first, delayNanos) && policy.trySpend(bytes) && budget.tryHedge()) {
-            CompletableFuture<Response> second = call.send.get();
-            CompletableFuture<Void> both =
-                    CompletableFuture.allOf(first, second).exceptionally(_ -> null);
-            onHedge.accept(both);
-            awaitEnd(CompletableFuture.anyOf(first, second));
-            // A first try that has failed is retried at once, since the second may hang until its timeout.
-            boolean secondWon = !isAnswered(first, call) && isAnswered(second, call);
-            policy.noteRace(secondWon);
-            winner = secondWon ? second : first;
+    private final class Race {
+        final CompletableFuture<Response> winner = new CompletableFuture<>();
+
+        private final S3Request request;
+        private final HedgePolicy policy;
+        private final Supplier<CompletableFuture<Response>> send;
+        private final long start = clock.read();
+        private final CompletableFuture<Response> first;
+        private final Future<?> timer;
+        private boolean isOpen;
+
+        Race(S3Request request, EventLoop loop, Supplier<CompletableFuture<Response>> send) {
+            this.request = request;
+            this.send = send;
+            policy = request.hasBody() ? writes : reads;
+            first = send.get();
+            timer = loop.schedule(this::hedge, policy.begin(request.length()).toNanos(), NANOSECONDS);
+            var _ = first.whenComplete(this::firstEnded);
         }
-        awaitEnd(winner);
-        // A failure says nothing of how long an answer takes.
-        if (isAnswered(winner, call)) {
-            policy.noteAnswer(clock.read() - start);
+
+        private void hedge() {
+            if (policy.trySpend(request.length()) && budget.tryHedge()) {
+                isOpen = true;
+                CompletableFuture<Response> second = send.get();
+                if (request.hasBody()) {
+                    CompletableFuture<Void> both =
+                            CompletableFuture.allOf(first, second).exceptionally(_ -> null);
+                    CompletableFuture<Void> all = racingWrites.merge(request.file(), both, CompletableFuture::allOf);
+                    var _ = all.thenRun(() -> racingWrites.remove(request.file(), all));
+                }
+                var _ = second.whenComplete((response, _) -> secondEnded(response));
+            }
         }
-        return winner;
-    }
 
-    private static boolean isAnswered(CompletableFuture<Response> attempt, Call call) {
-        return attempt.state() == Future.State.SUCCESS && call.isAnswer.test(attempt.resultNow());
-    }
+        /** A first try that has failed is retried at once, since the second may hang until its timeout. */
+        private void firstEnded(@Nullable Response response, @Nullable Throwable failure) {
+            timer.cancel(false);
+            judge(false);
+            if (response == null) {
+                winner.completeExceptionally(failure);
+            } else {
+                win(response);
+            }
+        }
 
-    private boolean endsWithin(CompletableFuture<?> work, long nanos) throws InterruptedException {
-        CompletableFuture<Void> endedOrLate = work.handle((_, _) -> null);
-        Future<?> timer = timers.schedule(() -> endedOrLate.complete(null), nanos, NANOSECONDS);
-        awaitEnd(endedOrLate);
-        timer.cancel(false);
-        return work.isDone();
-    }
+        private void secondEnded(@Nullable Response response) {
+            boolean isAnswered = response != null && response.isAnswer();
+            judge(isAnswered);
+            if (response != null && isAnswered) {
+                win(response);
+            }
+        }
 
-    private static void awaitEnd(CompletableFuture<?> work) throws InterruptedException {
-        try {
-            var _ = work.get();
-        } catch (ExecutionException _) {
-            // Whoever is given the try reads its failure.
+        /** The try that ends first decides whether the second was worth sending. */
+        private void judge(boolean secondWon) {
+            if (isOpen) {
+                isOpen = false;
+                policy.noteRace(secondWon);
+            }
+        }
+
+        private void win(Response response) {
+            // A failure says nothing of how long an answer takes.
+            if (!winner.isDone() && response.isAnswer()) {
+                policy.noteAnswer(clock.read() - start);
+            }
+            winner.complete(response);
         }
     }
 }

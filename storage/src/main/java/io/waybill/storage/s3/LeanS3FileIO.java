@@ -4,26 +4,28 @@ import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
-import io.netty.handler.codec.http.HttpMethod;
+import io.waybill.protocol.AsyncFileIO;
 import io.waybill.storage.BulkDeletion;
 import io.waybill.storage.WholeFileIO;
-import io.waybill.storage.s3.Connections.Response;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.AccessDeniedException;
+import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.iceberg.io.FileInfo;
 import org.jspecify.annotations.Nullable;
 
 /** Files in S3, most operations a single request. {@link S3Settings} has its properties. */
-public final class LeanS3FileIO extends WholeFileIO {
+public final class LeanS3FileIO extends WholeFileIO implements AsyncFileIO {
     private static final long serialVersionUID = 1;
-    private static final List<byte[]> NO_BODY = List.of();
 
     private transient volatile @Nullable S3Client client;
     private transient volatile @Nullable Predicate<String> isShortLived;
@@ -63,11 +65,14 @@ public final class LeanS3FileIO extends WholeFileIO {
 
     @Override
     protected @Nullable Part read(String location, long from, int length) throws IOException {
-        Response response = client().read(S3Location.ofFile(location), from, length);
-        String range = response.range();
+        return partOf(S3Client.await(client().get(S3Location.ofFile(location), from, length)), from);
+    }
+
+    private static @Nullable Part partOf(Response response, long from) throws IOException {
+        String range = response.header("content-range");
         if (response.status() == 404) {
             return null;
-        } else if (response.status() == S3Client.PAST_THE_END) {
+        } else if (response.status() == Response.PAST_THE_END) {
             return new Part(new byte[0], from);
         } else if (range != null) {
             if (!range.startsWith("bytes " + from + "-")) {
@@ -88,34 +93,94 @@ public final class LeanS3FileIO extends WholeFileIO {
 
     @Override
     protected OptionalLong sizeOf(String location) throws IOException {
-        try {
-            Response response = call(HttpMethod.HEAD, location, NO_BODY);
-            if (response.status() != 404 && response.length() >= 0) {
-                return OptionalLong.of(response.length());
-            }
-        } catch (AccessDeniedException _) {
-            // A wrong key gives 403 too.
-        }
-        // A missing bucket, or a gateway without its storage, gives 404 too. Only a GET says what is missing or
-        // refused.
-        Part start = read(location, 0, 1);
-        return start == null ? OptionalLong.empty() : OptionalLong.of(start.fileLength());
+        return S3Client.await(measure(S3Location.ofFile(location)));
     }
 
     @Override
     protected void write(String location, List<byte[]> blocks) throws IOException {
-        Response stored = call(HttpMethod.PUT, location, blocks);
+        noteVersion(location, S3Client.await(client().put(S3Location.ofFile(location), blocks)));
+    }
+
+    @Override
+    protected void delete(String location) throws IOException {
+        if (deletes && !client().versions.eraseLatest(S3Location.ofFile(location))) {
+            client().delete(S3Location.ofFile(location));
+        }
+    }
+
+    @Override
+    public CompletableFuture<byte @Nullable []> beginRead(String location, int length) {
+        count(Verb.GET);
+        return explained(
+                "read", location, start(S3Location.ofFile(location), length).thenApply(part -> {
+                    if (part == null) {
+                        return null;
+                    } else if (part.bytes().length < Math.min(length, part.fileLength())) {
+                        throw new CompletionException(
+                                new IOException("Storage sent a shorter range than was asked for"));
+                    }
+                    // Storage that serves no ranges sends the whole file.
+                    return part.bytes().length > length ? Arrays.copyOf(part.bytes(), length) : part.bytes();
+                }));
+    }
+
+    @Override
+    public CompletableFuture<OptionalLong> beginSizeOf(String location) {
+        count(Verb.HEAD);
+        return explained("find", location, measure(S3Location.ofFile(location)));
+    }
+
+    @Override
+    public CompletableFuture<Void> beginWrite(String location, byte[] bytes) {
+        count(Verb.PUT);
+        return explained("write", location, client().put(S3Location.ofFile(location), List.of(bytes)))
+                .thenAccept(stored -> {
+                    noteVersion(location, stored);
+                    countWritten(bytes.length);
+                });
+    }
+
+    private CompletableFuture<@Nullable Part> start(S3Location file, int length) {
+        return client().get(file, 0, length).thenApply(response -> {
+            try {
+                return partOf(response, 0);
+            } catch (IOException e) {
+                throw new CompletionException(e);
+            }
+        });
+    }
+
+    private CompletableFuture<OptionalLong> measure(S3Location file) {
+        return client().head(file)
+                .handle((response, failure) -> {
+                    if (response != null && response.status() != 404 && response.length() >= 0) {
+                        return CompletableFuture.completedFuture(OptionalLong.of(response.length()));
+                    } else if (failure != null && !(failure instanceof AccessDeniedException)) {
+                        return CompletableFuture.<OptionalLong>failedFuture(failure);
+                    }
+                    // A wrong key gives 403 too, and a missing bucket or a gateway without its storage gives 404. Only
+                    // a GET says what is missing or refused.
+                    return start(file, 1)
+                            .thenApply(
+                                    part -> part == null ? OptionalLong.empty() : OptionalLong.of(part.fileLength()));
+                })
+                .thenCompose(size -> size);
+    }
+
+    private void noteVersion(String location, Response stored) {
         Predicate<String> shortLived = isShortLived;
         if (shortLived != null && shortLived.test(location)) {
             client().versions.wrote(S3Location.ofFile(location), stored.version());
         }
     }
 
-    @Override
-    protected void delete(String location) throws IOException {
-        if (deletes && !client().versions.eraseLatest(S3Location.ofFile(location))) {
-            call(HttpMethod.DELETE, location, NO_BODY);
-        }
+    /** Has a request fail as the blocking methods do. */
+    private static <T extends @Nullable Object> CompletableFuture<T> explained(
+            String verb, String location, CompletableFuture<T> request) {
+        return request.exceptionallyCompose(thrown -> {
+            Throwable cause = thrown instanceof CompletionException ? thrown.getCause() : thrown;
+            return CompletableFuture.failedFuture(cause instanceof IOException e ? failure(verb, location, e) : cause);
+        });
     }
 
     /** Sends a thousand files in one request, and one at a time those that storage does not take so. */
@@ -154,6 +219,11 @@ public final class LeanS3FileIO extends WholeFileIO {
     }
 
     @Override
+    public Duration backlog() {
+        return client().backlog();
+    }
+
+    @Override
     public void close() {
         client().close();
     }
@@ -176,10 +246,6 @@ public final class LeanS3FileIO extends WholeFileIO {
             }
         };
         return Iterables.concat(Iterables.transform(pages, ListPage::files));
-    }
-
-    private Response call(HttpMethod method, String location, List<byte[]> body) throws IOException {
-        return client().call(method, S3Location.ofFile(location), body);
     }
 
     private S3Client client() {

@@ -1,23 +1,28 @@
 package io.waybill.storage.s3;
 
-import java.util.Set;
-import java.util.regex.Pattern;
+import com.google.common.base.CharMatcher;
 
 /** A location in S3. The key is taken as it stands, with no decoding. */
 record S3Location(String scheme, String bucket, String key) {
-    private static final Set<String> SCHEMES = Set.of("s3", "s3a", "s3n");
-    private static final Pattern BUCKET = Pattern.compile("[a-zA-Z0-9][\\w.-]*");
+    private static final CharMatcher ALPHANUMERIC = CharMatcher.inRange('a', 'z')
+            .or(CharMatcher.inRange('A', 'Z'))
+            .or(CharMatcher.inRange('0', '9'))
+            .precomputed();
+    private static final CharMatcher IN_BUCKET =
+            ALPHANUMERIC.or(CharMatcher.anyOf("_.-")).precomputed();
 
     static boolean hasScheme(String location) {
-        return SCHEMES.contains(location.substring(0, Math.max(0, location.indexOf("://"))));
+        return location.startsWith("s3://") || location.startsWith("s3a://") || location.startsWith("s3n://");
     }
 
     static S3Location ofPrefix(String location) {
         if (hasScheme(location)) {
-            int cut = location.indexOf("://");
-            String[] parts = location.substring(cut + 3).split("/", 2);
-            if (BUCKET.matcher(parts[0]).matches()) {
-                return new S3Location(location.substring(0, cut), parts[0], parts.length == 2 ? parts[1] : "");
+            int cut = location.indexOf(':');
+            int slash = location.indexOf('/', cut + 3);
+            String bucket = location.substring(cut + 3, slash < 0 ? location.length() : slash);
+            if (!bucket.isEmpty() && ALPHANUMERIC.matches(bucket.charAt(0)) && IN_BUCKET.matchesAllOf(bucket)) {
+                return new S3Location(
+                        location.substring(0, cut), bucket, slash < 0 ? "" : location.substring(slash + 1));
             }
         }
         throw new IllegalArgumentException(location + " is not of the form s3://bucket/key");

@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.collect.ObjectArrays;
 import com.google.common.escape.Escaper;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import com.google.common.net.InetAddresses;
 import com.google.common.net.PercentEscaper;
 import io.netty.buffer.ByteBuf;
@@ -14,6 +16,7 @@ import io.netty.handler.codec.http.HttpHeaderValidationUtil;
 import io.netty.handler.codec.http.HttpMethod;
 import java.net.InetAddress;
 import java.net.URI;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -30,13 +33,18 @@ import org.jspecify.annotations.Nullable;
  */
 record S3Request(
         HttpMethod method,
+        S3Location file,
         URI endpoint,
         String host,
         String path,
         String query,
         SortedMap<String, String> headers,
         List<byte[]> body,
+        String bodyHash,
         AtomicReference<@Nullable InetAddress> lastAddress) {
+    static final String DIGEST = "content-md5";
+
+    private static final String OWN_FOLDER = "_waybill";
     private static final int MAX_COPIED_BYTES = 256 << 10;
     private static final Pattern SUBDOMAIN = Pattern.compile("[a-z0-9-]+");
     static final Escaper PATH = new PercentEscaper("-_.~/", false);
@@ -60,7 +68,16 @@ record S3Request(
         SortedMap<String, String> all = new TreeMap<>(headers);
         all.put("host", prefix + endpoint.getRawAuthority());
         return new S3Request(
-                method, endpoint, prefix + endpoint.getHost(), path, query, all, body, new AtomicReference<>());
+                method,
+                location,
+                endpoint,
+                prefix + endpoint.getHost(),
+                path,
+                query,
+                all,
+                body,
+                Signer.hashOf(body),
+                new AtomicReference<>());
     }
 
     static String queryOf(Map<String, String> parameters) {
@@ -98,6 +115,29 @@ record S3Request(
         ByteBuf whole = buffers.directBuffer(head.length + (int) length()).writeBytes(head);
         body.forEach(whole::writeBytes);
         return whole;
+    }
+
+    /** The same with the body's MD5, which some requests and buckets need. */
+    @SuppressWarnings("deprecation") // The protocol names MD5.
+    S3Request withDigest() {
+        Hasher md5 = Hashing.md5().newHasher();
+        body.forEach(md5::putBytes);
+        SortedMap<String, String> all = new TreeMap<>(headers);
+        all.put(DIGEST, Base64.getEncoder().encodeToString(md5.hash().asBytes()));
+        return new S3Request(method, file, endpoint, host, path, query, all, body, bodyHash, lastAddress);
+    }
+
+    boolean isRead() {
+        return method.equals(HttpMethod.GET) || method.equals(HttpMethod.HEAD);
+    }
+
+    boolean isDeletion() {
+        return method.equals(HttpMethod.DELETE) || method.equals(HttpMethod.POST);
+    }
+
+    /** The log and elections wait for the few files of the nodes' own, so those never wait behind tables' files. */
+    boolean isUrgent() {
+        return path.contains("/" + OWN_FOLDER + "/") || query.contains(OWN_FOLDER + "%2F");
     }
 
     boolean hasBody() {

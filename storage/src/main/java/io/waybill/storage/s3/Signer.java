@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
@@ -21,16 +22,18 @@ import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
 /** AWS Signature Version 4. It covers the body, so storage refuses bytes that changed on the way. */
 final class Signer {
     private static final String ALGORITHM = "AWS4-HMAC-SHA256";
-    private static final String HASH_OF_NOTHING = hashOf(List.of());
+    private static final String HASH_OF_NOTHING =
+            Hashing.sha256().hashBytes(new byte[0]).toString();
     private static final DateTimeFormatter TIME =
             DateTimeFormatter.ofPattern("yyyyMMdd'T'HHmmss'Z'").withZone(ZoneOffset.UTC);
 
     private final AwsCredentialsProvider provider;
     private final String region;
-    private volatile @Nullable Stamp latest;
+    private @Nullable CompletableFuture<Stamp> latest;
+    private long latestSecond;
 
     /** What all requests of one second share. Deriving the key costs more than the rest of a signature. */
-    private record Stamp(long second, AwsCredentials credentials, String time, String scope, HashFunction mac) {}
+    record Stamp(Instant at, AwsCredentials credentials, String time, String scope, HashFunction mac) {}
 
     Signer(AwsCredentialsProvider provider, String region) {
         this.provider = provider;
@@ -38,20 +41,14 @@ final class Signer {
     }
 
     /** The request's headers, with those that authenticate it. */
-    SortedMap<String, String> sign(S3Request request, Instant now) {
+    static SortedMap<String, String> sign(S3Request request, Stamp stamp) {
         return sign(
-                request.method().name(),
-                request.path(),
-                request.query(),
-                request.headers(),
-                request.body().isEmpty() ? HASH_OF_NOTHING : hashOf(request.body()),
-                now);
+                request.method().name(), request.path(), request.query(), request.headers(), request.bodyHash(), stamp);
     }
 
     /** The same for a request whose path and query are canonical, and whose body someone else sends. */
-    SortedMap<String, String> sign(
-            String method, String path, String query, Map<String, String> covered, String bodyHash, Instant now) {
-        Stamp stamp = stampAt(now);
+    static SortedMap<String, String> sign(
+            String method, String path, String query, Map<String, String> covered, String bodyHash, Stamp stamp) {
         SortedMap<String, String> headers = new TreeMap<>(covered);
         headers.put("x-amz-content-sha256", bodyHash);
         headers.put("x-amz-date", stamp.time());
@@ -80,25 +77,32 @@ final class Signer {
         return headers;
     }
 
-    private static String hashOf(List<byte[]> body) {
+    static String hashOf(List<byte[]> body) {
+        if (body.isEmpty()) {
+            return HASH_OF_NOTHING;
+        }
         Hasher hasher = Hashing.sha256().newHasher();
         body.forEach(hasher::putBytes);
         return HexFormat.of().formatHex(hasher.hash().asBytes());
     }
 
-    private Stamp stampAt(Instant now) {
-        Stamp stamp = latest;
-        if (stamp == null || stamp.second() != now.getEpochSecond()) {
-            AwsCredentials credentials = provider.resolveCredentials();
-            String time = TIME.format(now);
-            List<String> scope = List.of(time.substring(0, 8), region, "s3", "aws4_request");
-            HashFunction mac = Hashing.hmacSha256(("AWS4" + credentials.secretAccessKey()).getBytes(UTF_8));
-            for (String part : scope) {
-                mac = Hashing.hmacSha256(mac.hashString(part, UTF_8).asBytes());
-            }
-            stamp = new Stamp(now.getEpochSecond(), credentials, time, String.join("/", scope), mac);
-            latest = stamp;
+    /** Made on another thread, since credentials may have to be fetched first. */
+    synchronized CompletableFuture<Stamp> stampAt(Instant now) {
+        if (latest == null || latestSecond != now.getEpochSecond()) {
+            latestSecond = now.getEpochSecond();
+            latest = CompletableFuture.supplyAsync(() -> newStamp(now), Connections.OFF_LOOP);
         }
-        return stamp;
+        return latest;
+    }
+
+    private Stamp newStamp(Instant now) {
+        AwsCredentials credentials = provider.resolveCredentials();
+        String time = TIME.format(now);
+        List<String> scope = List.of(time.substring(0, 8), region, "s3", "aws4_request");
+        HashFunction mac = Hashing.hmacSha256(("AWS4" + credentials.secretAccessKey()).getBytes(UTF_8));
+        for (String part : scope) {
+            mac = Hashing.hmacSha256(mac.hashString(part, UTF_8).asBytes());
+        }
+        return new Stamp(now, credentials, time, String.join("/", scope), mac);
     }
 }

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.Iterables;
-import java.util.Collection;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +22,7 @@ final class StorageReplies {
 
     private StorageReplies() {}
 
-    static boolean isStorages(Collection<String> names, Function<String, @Nullable String> header) {
+    static boolean isStorages(Iterable<String> names, Function<String, @Nullable String> header) {
         String etag = header.apply("etag");
         return etag != null
                 && (Iterables.any(names, StorageReplies::isStoragesHeader)
@@ -63,7 +62,7 @@ final class StorageReplies {
     }
 
     /** Whether a success says that a file is gone. S3 answers 204, which no page has. */
-    static boolean confirmsDeletion(int status, Collection<String> names, Function<String, @Nullable String> header) {
+    static boolean confirmsDeletion(int status, Iterable<String> names, Function<String, @Nullable String> header) {
         return status == 204
                 || (Iterables.any(names, StorageReplies::isStoragesHeader) && header.apply("etag") == null);
     }
@@ -77,7 +76,7 @@ final class StorageReplies {
      * Whether the reply to a GET or a HEAD describes a file. Stores that are also a file system give no ETag to a file that came
      * in that way. Its date then sets it apart from storage's other replies.
      */
-    static boolean showsFile(Collection<String> names, Function<String, @Nullable String> header) {
+    static boolean showsFile(Iterable<String> names, Function<String, @Nullable String> header) {
         return !isWebPage(header)
                 && (isStorages(names, header)
                         || (header.apply("last-modified") != null

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.HttpMethod;
 import io.vertx.core.Vertx;
 import io.vertx.core.net.NetServerOptions;
@@ -165,7 +166,9 @@ class ConnectionsTest {
     }
 
     private static CompletableFuture<String> send(Connections connections, S3Request request) {
-        return connections.send(request, request.headers()).thenApply(response -> new String(response.body(), UTF_8));
+        EventLoop loop = connections.chooseLoop();
+        return CompletableFuture.supplyAsync(() -> connections.send(request, request.headers(), loop), loop)
+                .thenCompose(sent -> sent.thenApply(response -> new String(response.body(), UTF_8)));
     }
 
     private static String ok(String body) {

@@ -62,6 +62,6 @@ class SignerTest {
                 .request();
 
         assertThat(expected.firstMatchingHeader("Authorization"))
-                .hasValue(SIGNER.sign(request, now).get("authorization"));
+                .hasValue(Signer.sign(request, SIGNER.stampAt(now).join()).get("authorization"));
     }
 }

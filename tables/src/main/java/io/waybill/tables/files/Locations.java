@@ -24,7 +24,9 @@ public final class Locations {
     }
 
     public static boolean hasDotSegment(String written) {
-        String location = DROPPED_FROM_URLS.removeFrom(written);
+        // Searching for a character is far quicker than matching each against a set.
+        boolean hasDropped = written.indexOf('\t') >= 0 || written.indexOf('\n') >= 0 || written.indexOf('\r') >= 0;
+        String location = hasDropped ? DROPPED_FROM_URLS.removeFrom(written) : written;
         return (location.contains("/.") || location.contains("/%") || location.contains("\\"))
                 && DOT_SEGMENT.matcher(location).find();
     }

@@ -1,8 +1,6 @@
 package io.waybill.tables.files;
 
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,19 +8,17 @@ import org.jspecify.annotations.Nullable;
  * the file finds those out by reading it again. It keeps its room in the {@link Warehouse} until it has ended and is closed.
  */
 public final class Prefetch implements AutoCloseable {
-    private final AtomicReference<byte @Nullable []> bytes = new AtomicReference<>();
     private final CompletableFuture<Void> closed = new CompletableFuture<>();
-    private final CompletableFuture<Void> read;
+    private final CompletableFuture<byte @Nullable []> read;
 
-    Prefetch(Parallel parallel, Supplier<byte[]> reader, Runnable freeRoom) {
-        read = parallel.start(() -> bytes.set(reader.get())).exceptionally(_ -> null);
+    Prefetch(CompletableFuture<byte @Nullable []> begun, Runnable freeRoom) {
+        read = begun.exceptionally(_ -> null);
         var _ = read.runAfterBoth(closed, freeRoom);
     }
 
     /** Waits for the read. Null if it gave nothing, for whatever reason. */
     public byte @Nullable [] await() {
-        Parallel.await(read);
-        return bytes.get();
+        return Parallel.await(read);
     }
 
     /** Does not wait for the read, which uses nothing of its request's. */

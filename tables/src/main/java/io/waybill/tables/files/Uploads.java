@@ -41,6 +41,12 @@ public final class Uploads {
                 .matches();
     }
 
+    /** Nobody may change the bytes afterwards. */
+    public void put(String location, byte[] bytes) {
+        writes.put(location, warehouse.write(location, bytes));
+    }
+
+    /** For a file that takes long to make, which is then done outside the table's lock. */
     public void put(String location, Supplier<byte[]> content) {
         putShared(location, () -> Content.of(content.get()));
     }

@@ -2,11 +2,14 @@ package io.waybill.tables.files;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import com.google.common.io.ByteStreams;
 import com.google.common.primitives.Ints;
+import io.waybill.protocol.AsyncFileIO;
 import io.waybill.protocol.FileNames;
 import io.waybill.protocol.Problem;
 import io.waybill.tables.Refusal;
@@ -24,12 +27,15 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -117,7 +123,12 @@ public final class Warehouse {
     }
 
     public boolean contains(String location) {
-        return roots.stream().anyMatch(root -> Locations.isUnder(root, location));
+        for (String root : roots) {
+            if (Locations.isUnder(root, location)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** As {@link FileNames#identity}, and equal for names that lead to one file through symbolic links too. */
@@ -208,9 +219,13 @@ public final class Warehouse {
 
     /** Iceberg's libraries cut a location at these characters, and would read another file than the one that was checked. */
     public static void requireUnambiguous(String location) {
-        if (location.contains("?") || location.contains("#")) {
+        if (isAmbiguous(location)) {
             throw Refusal.badRequest("A location cannot hold ? or #, as " + location + " does");
         }
+    }
+
+    private static boolean isAmbiguous(String location) {
+        return location.contains("?") || location.contains("#");
     }
 
     /**
@@ -221,15 +236,57 @@ public final class Warehouse {
      */
     public FileCheck checkDataFiles(List<String> locations, Map<String, Long> stated) {
         if (checkDataFiles && !locations.isEmpty() && locations.size() <= FEW_FILES && passesOwed.get() == 0) {
-            Map<String, Long> corrections = new ConcurrentHashMap<>();
-            return new FileCheck(parallel.start(() -> corrections.putAll(checkAndCount(locations, stated)))
-                    .thenApply(_ -> corrections));
+            return new FileCheck(areAsStated(locations, stated).thenCompose(passed -> {
+                if (passed) {
+                    return CompletableFuture.completedFuture(Map.of());
+                }
+                Map<String, Long> corrections = new ConcurrentHashMap<>();
+                return parallel.start(() -> corrections.putAll(checkAndCount(locations, stated)))
+                        .thenApply(_ -> corrections);
+            }));
         }
         try {
             return new FileCheck(CompletableFuture.completedFuture(checkAndCount(locations, stated)));
         } catch (Refusal refusal) {
             // Not yet, so that a writer is first told of a file that it may not name, whether or not that exists.
             return new FileCheck(CompletableFuture.failedFuture(refusal));
+        }
+    }
+
+    /** Passes the usual files without a thread. False leaves the verdict, and its reason, to {@link #checkAndCount}. */
+    private CompletableFuture<Boolean> areAsStated(List<String> locations, Map<String, Long> stated) {
+        if (!(io instanceof AsyncFileIO async) || !Iterables.all(locations, this::isPlainlyInside)) {
+            return CompletableFuture.completedFuture(false);
+        }
+        CompletableFuture<Boolean> all = null;
+        for (String location : locations) {
+            Long wanted = stated.get(location);
+            CompletableFuture<Boolean> one = asked(location, async::beginSizeOf)
+                    .thenApply(size -> size.orElse(0) > 0 && (wanted == null || wanted == size.getAsLong()));
+            all = all == null ? one : all.thenCombine(one, Boolean::logicalAnd);
+        }
+        return requireNonNull(all).whenComplete((_, failure) -> {
+            if (failure != null) {
+                distrustChecks();
+            }
+        });
+    }
+
+    private boolean isPlainlyInside(String location) {
+        return contains(location) && Locations.isStorable(location) && !isAmbiguous(location);
+    }
+
+    /** Makes a request that fails only with a {@link StorageException}. */
+    private static <T extends @Nullable Object> CompletableFuture<T> asked(
+            String location, Function<String, CompletableFuture<T>> request) {
+        try {
+            return request.apply(location).exceptionally(failure -> {
+                throw new StorageException(
+                        location,
+                        failure instanceof CompletionException ? requireNonNull(failure.getCause()) : failure);
+            });
+        } catch (RuntimeException e) {
+            return CompletableFuture.failedFuture(new StorageException(location, e));
         }
     }
 
@@ -431,9 +488,18 @@ public final class Warehouse {
     public @Nullable Prefetch prefetch(String location, int length) {
         // The FileIO has a copy too.
         int kilobytes = 2 * Math.ceilDiv(length, 1024);
-        return roomForPrefetches.tryAcquire(kilobytes)
-                ? new Prefetch(parallel, () -> readStart(location, length), () -> roomForPrefetches.release(kilobytes))
-                : null;
+        if (!contains(location) || !roomForPrefetches.tryAcquire(kilobytes)) {
+            return null;
+        }
+        return new Prefetch(beginRead(location, length), () -> roomForPrefetches.release(kilobytes));
+    }
+
+    private CompletableFuture<byte @Nullable []> beginRead(String location, int length) {
+        if (io instanceof AsyncFileIO async) {
+            return asked(location, it -> async.beginRead(it, length));
+        }
+        AtomicReference<byte @Nullable []> bytes = new AtomicReference<>();
+        return parallel.start(() -> bytes.set(readStart(location, length))).thenApply(_ -> bytes.get());
     }
 
     /** When storage fails, the stream throws {@link StorageException}, which no reader takes for a damaged file. */
@@ -478,9 +544,44 @@ public final class Warehouse {
     /** Produces and writes a file in the background. */
     CompletableFuture<Void> write(String location, Supplier<Content> content) {
         requireInside(location);
-        CompletableFuture<Void> write = parallel.start(() -> store(location, content.get()));
+        return track(location, produceAndStore(location, content));
+    }
+
+    /** The same for bytes that are ready. A small file then needs no thread. */
+    CompletableFuture<Void> write(String location, byte[] bytes) {
+        requireInside(location);
+        CompletableFuture<Void> begun = tryBeginWrite(location, Content.of(bytes));
+        return track(location, begun != null ? begun : produceAndStore(location, () -> Content.of(bytes)));
+    }
+
+    private CompletableFuture<Void> track(String location, CompletableFuture<Void> write) {
         writing.put(location, new Write(writesBegun.incrementAndGet(), write));
         return write.whenComplete((_, _) -> writing.remove(location));
+    }
+
+    private CompletableFuture<Void> produceAndStore(String location, Supplier<Content> producer) {
+        AtomicReference<@Nullable CompletableFuture<Void>> begun = new AtomicReference<>();
+        return parallel.start(() -> {
+                    Content content = producer.get();
+                    begun.set(tryBeginWrite(location, content));
+                    if (begun.get() == null) {
+                        store(location, content);
+                    }
+                })
+                .thenCompose(_ -> requireNonNullElse(begun.get(), CompletableFuture.completedFuture(null)));
+    }
+
+    /** Null if the file must be {@linkplain #store stored} by a thread, which can wait for room. */
+    private @Nullable CompletableFuture<Void> tryBeginWrite(String location, Content content) {
+        int kilobytes = Ints.saturatedCast(content.length() >> 10);
+        if (io instanceof AsyncFileIO async
+                && content.length() <= Content.PIECE_BYTES
+                && !roomForSmallFiles.hasQueuedThreads()
+                && roomForSmallFiles.tryAcquire(kilobytes)) {
+            return asked(location, it -> async.beginWrite(it, content.bytes()))
+                    .whenComplete((_, _) -> roomForSmallFiles.release(kilobytes));
+        }
+        return null;
     }
 
     public long writesBegun() {

@@ -6,7 +6,7 @@ import java.util.function.Supplier;
 /** A manifest that has been built in memory and is still to be stored. */
 public record NewManifest(Manifest manifest, byte[] bytes, Supplier<AvroFile> opener) {
     public Manifest upload(Uploads uploads) {
-        uploads.put(manifest.path(), () -> bytes);
+        uploads.put(manifest.path(), bytes);
         return manifest;
     }
 
