@@ -44,10 +44,12 @@ final class Irrevocable {
 
     /** Engines delete files once a drop or an expiry is confirmed, and another catalog takes an unregistered table. */
     static boolean releasesFiles(Request request, @Nullable JsonNode body) {
-        return request.operation() == Operation.DROP_TABLE
-                || request.operation() == Operation.UNREGISTER_TABLE
-                || TableWrites.updatesOf(body)
-                        .anyMatch(update -> update.path("action").asText().equalsIgnoreCase("remove-snapshots"));
+        for (JsonNode update : TableWrites.updatesOf(body)) {
+            if (update.path("action").asText().equalsIgnoreCase("remove-snapshots")) {
+                return true;
+            }
+        }
+        return request.operation() == Operation.DROP_TABLE || request.operation() == Operation.UNREGISTER_TABLE;
     }
 
     /**

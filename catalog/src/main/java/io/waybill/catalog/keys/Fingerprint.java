@@ -1,14 +1,15 @@
 package io.waybill.catalog.keys;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.hash.Hashing;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.IntNode;
+import com.fasterxml.jackson.databind.node.LongNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import io.waybill.catalog.Request;
 import io.waybill.ledger.Packer;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Map;
-import java.util.stream.Stream;
+import io.waybill.tables.Hash;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** A hash of what a request asks. It ignores white space and the order of JSON fields, which a resend may change. */
@@ -18,35 +19,43 @@ public record Fingerprint(long high, long low) {
         // Hashed in one piece, since a hasher is slow to take many small ones.
         Packer out =
                 new Packer(request.body().length + 64).text(request.operation().name());
-        Stream.of(request.namespace().levels()).forEach(out::text);
+        for (String level : request.namespace().levels()) {
+            out.text(level);
+        }
         out.text(request.name()).flag(request.flag("purgeRequested"));
         if (body == null) {
             out.raw(request.body());
         } else {
             pack(body, out);
         }
-        ByteBuffer hash =
-                ByteBuffer.wrap(Hashing.murmur3_128().hashBytes(out.pack()).asBytes());
-        return new Fingerprint(hash.getLong(), hash.getLong());
+        Hash hash = Hash.of(out.pack());
+        return new Fingerprint(hash.high(), hash.low());
     }
 
     private static void pack(JsonNode node, Packer out) {
-        if (node.isInt() || node.isLong()) {
-            out.tag('#').number(node.longValue());
-        } else if (node.isObject()) {
-            out.tag('{').number(node.size());
-            List<Map.Entry<String, JsonNode>> fields = new ArrayList<>(node.properties());
-            fields.sort(Map.Entry.comparingByKey());
-            for (Map.Entry<String, JsonNode> field : fields) {
-                pack(field.getValue(), out.text(field.getKey()));
+        switch (node) {
+            case IntNode number -> out.tag('#').number(number.longValue());
+            case LongNode number -> out.tag('#').number(number.longValue());
+            case TextNode text -> out.flag(true).text(text.textValue());
+            case ObjectNode object -> {
+                out.tag('{').number(object.size());
+                String[] names = new String[object.size()];
+                int count = 0;
+                for (var field : object.properties()) {
+                    names[count++] = field.getKey();
+                }
+                Arrays.sort(names);
+                for (String name : names) {
+                    pack(object.get(name), out.text(name));
+                }
             }
-        } else if (node.isArray()) {
-            out.tag('[').number(node.size());
-            for (int i = 0; i < node.size(); i++) {
-                pack(node.get(i), out);
+            case ArrayNode array -> {
+                out.tag('[').number(array.size());
+                for (int i = 0; i < array.size(); i++) {
+                    pack(array.get(i), out);
+                }
             }
-        } else {
-            out.flag(node.isTextual()).text(node.asText());
+            default -> out.flag(false).text(node.asText());
         }
     }
 }

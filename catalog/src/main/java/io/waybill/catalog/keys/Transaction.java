@@ -1,6 +1,5 @@
 package io.waybill.catalog.keys;
 
-import com.google.common.collect.ImmutableList;
 import io.waybill.catalog.events.Announcement;
 import io.waybill.catalog.events.Event;
 import io.waybill.ledger.Command;
@@ -116,15 +115,18 @@ public final class Transaction {
     }
 
     private static <T> List<T> plus(List<T> list, T last) {
-        return ImmutableList.<T>builderWithExpectedSize(list.size() + 1)
-                .addAll(list)
-                .add(last)
-                .build();
+        List<T> all = new ArrayList<>(list.size() + 1);
+        all.addAll(list);
+        all.add(last);
+        return all;
     }
 
     /** Refuses edits that are more than one log entry can carry. */
     public void requireFit() {
-        long bytes = events.stream().mapToLong(event -> event.length).sum();
+        long bytes = 0;
+        for (byte[] event : events) {
+            bytes += event.length;
+        }
         for (Edit edit : edits) {
             bytes += 64 + (edit instanceof Edit.Put put ? put.key().length + put.value().length : 0);
         }

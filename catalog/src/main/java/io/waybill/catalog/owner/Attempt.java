@@ -24,13 +24,11 @@ import io.waybill.tables.state.Draft;
 import io.waybill.tables.state.Head;
 import io.waybill.tables.state.TableState;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -58,19 +56,19 @@ final class Attempt {
     private final Commit commit;
     private final long beganMillis;
     private final Ledger ledger;
-    private final InFlightCommits inFlight;
+    private final InFlightCommits.Flight flight;
     private final Censuses censuses;
     private final SecondNames secondNames;
     private final Platform platform;
     private final Transaction transaction;
     private final List<Long> extras;
-    private final List<Target> targets;
-    private final List<Lane> lanes;
+    private final List<Target> targets = new ArrayList<>(1);
+    private final List<Lane> lanes = new ArrayList<>(1);
     private final Step step;
     private boolean lostRace;
     private boolean rebased;
 
-    /** What a change is expected to be: refused, valid only on the version that its writer saw, or open to a rebase. */
+    /** What a change is expected to be: refused, valid only on the version that its writer saw, or open to a rebase. Worst first. */
     enum Outlook {
         DOOMED,
         STRICT,
@@ -83,7 +81,7 @@ final class Attempt {
             long beganMillis,
             Ledger ledger,
             Lanes lanes,
-            InFlightCommits inFlight,
+            InFlightCommits.Flight flight,
             Censuses censuses,
             SecondNames secondNames,
             Platform platform,
@@ -91,20 +89,24 @@ final class Attempt {
         this.commit = commit;
         this.beganMillis = beganMillis;
         this.ledger = ledger;
-        this.inFlight = inFlight;
+        this.flight = flight;
         this.censuses = censuses;
         this.secondNames = secondNames;
         this.platform = platform;
         this.transaction = commit.ticket().begin(ledger.rows());
-        this.targets = commit.changes().stream()
-                .map(change -> new Target(change, commit.caller(), transaction, lanes, platform.random()))
-                .toList();
-        this.lanes = targets.stream()
-                .map(Target::lane)
-                .filter(Objects::nonNull)
-                .sorted(Comparator.comparingLong(Lane::tableId))
-                .toList();
-        this.extras = Extras.of(targets.stream().map(Target::extras).toList());
+        List<Extras.Part> parts = new ArrayList<>(1);
+        for (TableChange change : commit.changes()) {
+            Target target = new Target(change, commit.caller(), transaction, lanes, platform.random());
+            targets.add(target);
+            parts.add(target.extras());
+            if (target.lane() != null) {
+                this.lanes.add(target.lane());
+            }
+        }
+        if (targets.size() > 1) {
+            this.lanes.sort(Comparator.comparingLong(Lane::tableId));
+        }
+        this.extras = Extras.of(parts);
         this.step = newStep.apply(transaction);
     }
 
@@ -126,17 +128,19 @@ final class Attempt {
         return rebased;
     }
 
-    /** Does the slow work, outside any lock, and says how each table's change is likely to fare. */
-    List<Outlook> prepare(Parallel parallel) {
+    /** Does the slow work, outside any lock, and says how the commit is likely to fare. */
+    Outlook prepare(Parallel parallel) {
         // No condition shows that a table has come and gone under a free name, and an earlier copy may be in it. And a
         // node that lags far behind would take its own clock for wrong, and date a snapshot by its ledger's old time.
-        if (targets.stream().anyMatch(Target::nameIsFree)
+        if (Iterables.any(targets, Target::nameIsFree)
                 || platform.currentTimeMillis() - ledger.now() > FAR_BEHIND_MILLIS) {
             Parallel.await(ledger.sync());
         }
-        List<Outlook> outlooks = parallel.map(targets, this::prepare);
-        inFlight.noteRead(commit);
-        return outlooks;
+        Outlook worst = targets.size() == 1
+                ? prepare(targets.getFirst())
+                : Collections.min(parallel.map(targets, this::prepare));
+        flight.noteRead();
+        return worst;
     }
 
     /**
@@ -151,10 +155,11 @@ final class Attempt {
             step.takeSlots(lanes, LONGEST_STALL);
         }
         return builds.run(lanes, tips -> {
-            Map<Lane, TableState> made = new HashMap<>();
-            Decision decision = decide(tips, made);
+            Decision decision = decide(tips);
             return () -> {
-                tips.forEach((lane, tip) -> step.join(lane, tip, made.get(lane)));
+                for (Target target : targets) {
+                    target.join(step);
+                }
                 if (aside) {
                     step.giveWay();
                 }
@@ -188,8 +193,11 @@ final class Attempt {
                 prepareAgainIfRedefined(target, lane, preview);
             }
             target.repeats().fetch(false);
-            prepareCensus(target, lane);
-            return target.change().isMovable(preview) ? Outlook.MOVABLE : Outlook.STRICT;
+            boolean isMovable = target.change().isMovable(preview);
+            if (!isMovable || target.repeats().snapshots() > 1) {
+                prepareCensus(target, lane);
+            }
+            return isMovable ? Outlook.MOVABLE : Outlook.STRICT;
         } catch (Refusal _) {
             // A conflict needs the census too, and a list outside the warehouse must not become a final refusal.
             prepareCensus(target, lane);
@@ -199,7 +207,8 @@ final class Attempt {
 
     /**
      * Takes the census that the file guard will need now, before the writer's turn. An attempt that found it missing
-     * under the lock would have to start again, and would have used up that turn.
+     * under the lock would have to start again, and would have used up that turn. One snapshot that may be
+     * rebased has no turn to lose, and so leaves the question to the guard.
      */
     private void prepareCensus(Target target, Lane lane) {
         try {
@@ -231,23 +240,20 @@ final class Attempt {
         return Outlook.DOOMED;
     }
 
-    private Decision decide(Map<Lane, Lane.Tip> tips, Map<Lane, TableState> made) {
-        Map<Lane, Draft> drafts = new HashMap<>();
-        tips.forEach((lane, tip) -> drafts.put(lane, lane.draft(tip, step.stamp())));
-        drafts.values().forEach(draft -> draft.readClock(platform.currentTimeMillis()));
-        targets.forEach(target -> Optional.ofNullable(drafts.get(target.lane()))
-                .ifPresent(draft -> draft.findWindowBy(target.windows(ledger.rows()))));
+    private Decision decide(Map<Lane, Lane.Tip> tips) {
+        for (Target target : targets) {
+            target.begin(tips, step.stamp(), platform.currentTimeMillis(), ledger.rows());
+        }
         try {
             Refusal foregone = commit.refusal();
             if (foregone != null) {
                 throw foregone;
             }
-            Receipt earlier = landedBefore(drafts);
+            Receipt earlier = landedBefore();
             if (earlier != null) {
                 boolean compared = targets.stream().anyMatch(it -> it.repeats().statesSteps());
                 return Decision.replay(new Outcome.Committed(
-                        asRepeated(earlier, drafts, made),
-                        compared ? commit.ticket().intent() : null));
+                        asRepeated(earlier), compared ? commit.ticket().intent() : null));
             }
             if (commit.aged()) {
                 throw new Refusal(
@@ -256,61 +262,75 @@ final class Attempt {
                                 + " before. It was not applied now. Check the client's clock, or send an Idempotency-Key");
             }
             Target only = targets.getFirst();
-            if (targets.size() == 1 && only.changesNothing(drafts.get(only.lane()))) {
+            if (targets.size() == 1 && only.changesNothing()) {
                 // A new version would fail the transactions that others have open, so only the head tag is worth one.
-                Draft draft = requireNonNull(drafts.get(only.lane()));
-                TableState table =
-                        requireNonNull(requireNonNull(tips.get(only.lane())).table());
+                Draft draft = requireNonNull(only.draft());
+                TableState table = requireNonNull(only.base());
                 only.change().applyTo(draft, step.uploads());
                 if (draft.refs().size() == table.refs().size()) {
                     return unchanged(table);
                 }
             }
-            Overlaps overlaps = new Overlaps(transaction, !commit.caller().confined());
-            targets.forEach(target -> made.put(target.lane(), apply(target, drafts.get(target.lane()), overlaps)));
-            tips.forEach(
-                    (lane, tip) -> transaction.edit(secondNames.admit(tip.table(), requireNonNull(drafts.get(lane)))));
-            drafts.values().forEach(DoomedFiles::requireNoneIn);
-            if (inFlight.isForfeited(commit)) {
-                throw Refusal.cannotTell(
-                        "Another request with some of the same files has just been refused, and its sender may delete them");
-            }
-            transaction.requireFit();
-            DeletionLocks locks = new DeletionLocks(ledger);
-            tips.keySet()
-                    .forEach(lane ->
-                            locks.admit(requireNonNull(drafts.get(lane)).restsOn(), beganMillis, transaction::require));
-            takeNames(made);
-            rebased = drafts.values().stream().anyMatch(Draft::isRebased);
-            Lane first = targets.getFirst().lane();
-            return new Decision(
-                    new Outcome.Committed(
-                            requireNonNull(drafts.get(first)).receipt(),
-                            commit.ticket().intent()),
-                    false,
-                    targets.stream().map(target -> made.get(target.lane())).toList(),
-                    null);
+            return apply();
         } catch (Refusal refusal) {
-            made.clear();
+            targets.forEach(Target::undo);
             transaction.discardEdits();
-            Refusal safe = safeToActOn(refusal, drafts);
+            Refusal safe = safeToActOn(refusal);
             lostRace = safe.isLostRace();
             return Decision.fresh(Outcome.refused(safe));
         }
     }
 
-    private void takeNames(Map<Lane, TableState> made) {
+    /** Makes each table's next version, and runs the checks that every kind of change must pass, in their order. */
+    private Decision apply() {
+        Overlaps overlaps = new Overlaps(transaction, !commit.caller().confined());
+        List<TableState> made = new ArrayList<>(targets.size());
+        List<Draft> drafts = new ArrayList<>(targets.size());
+        for (Target target : targets) {
+            made.add(apply(target, overlaps));
+            drafts.add(requireNonNull(target.draft()));
+        }
+        for (int i = 0; i < targets.size(); i++) {
+            transaction.edit(secondNames.admit(targets.get(i).base(), drafts.get(i)));
+        }
+        for (Draft draft : drafts) {
+            DoomedFiles.requireNoneIn(draft);
+        }
+        if (flight.isForfeited()) {
+            throw Refusal.cannotTell(
+                    "Another request with some of the same files has just been refused, and its sender may delete them");
+        }
+        transaction.requireFit();
+        DeletionLocks locks = new DeletionLocks(ledger);
+        boolean isRebased = false;
+        for (Draft draft : drafts) {
+            locks.admit(draft.restsOn(), beganMillis, transaction::require);
+            isRebased |= draft.isRebased();
+        }
+        takeNames();
+        rebased = isRebased;
+        return new Decision(
+                new Outcome.Committed(
+                        drafts.getFirst().receipt(), commit.ticket().intent()),
+                false,
+                made,
+                null);
+    }
+
+    private void takeNames() {
         try {
-            targets.forEach(target -> target.takeName(requireNonNull(made.get(target.lane())), transaction));
+            for (Target target : targets) {
+                target.takeName(transaction);
+            }
         } catch (LeftGrants.InTheWay handedBack) {
             step.uploads().discard();
             throw handedBack;
         }
     }
 
-    private TableState apply(Target target, @Nullable Draft draft, Overlaps overlaps) {
+    private TableState apply(Target target, Overlaps overlaps) {
         try {
-            return target.apply(draft, extras, transaction, overlaps, step.uploads());
+            return target.apply(extras, transaction, overlaps, step.uploads());
         } catch (Refusal refusal) {
             throw ofWholeCommit(refusal);
         }
@@ -327,10 +347,12 @@ final class Attempt {
                 : ofSnapshot;
     }
 
-    private @Nullable Receipt landedBefore(Map<Lane, Draft> drafts) {
-        Map<Target, List<Repeats.Earlier>> earlier = new LinkedHashMap<>();
-        targets.forEach(target -> earlier.put(target, target.earlier(drafts.get(target.lane()), ledger.rows())));
-        if (Iterables.all(earlier.values(), List::isEmpty)) {
+    private @Nullable Receipt landedBefore() {
+        List<Repeats.Earlier> earlier = new ArrayList<>();
+        for (Target target : targets) {
+            earlier.addAll(target.findEarlier(ledger.rows()));
+        }
+        if (earlier.isEmpty()) {
             return null;
         }
         int snapshots = targets.stream()
@@ -338,11 +360,10 @@ final class Attempt {
                 .sum();
         // A long request keeps one hash of all its updates, which leaving any out would miss.
         Predicate<List<Long>> coversRest = done -> Stream.of(false, true)
-                .map(withoutMoot -> targets.stream()
-                        .map(it -> it.extrasAsked(drafts.get(it.lane()), requireNonNull(earlier.get(it)), withoutMoot))
-                        .toList())
+                .map(withoutMoot ->
+                        targets.stream().map(it -> it.extrasAsked(withoutMoot)).toList())
                 .anyMatch(asked -> done.containsAll(Extras.of(asked)));
-        return Repeats.receiptOf(earlier.values().stream().flatMap(List::stream).toList(), snapshots, coversRest);
+        return Repeats.receiptOf(earlier, snapshots, coversRest);
     }
 
     private Decision unchanged(TableState table) {
@@ -351,14 +372,8 @@ final class Attempt {
         return new Decision(new Outcome.Committed(receipt, commit.ticket().intent()), false, List.of(table), null);
     }
 
-    private Receipt asRepeated(Receipt original, Map<Lane, Draft> drafts, Map<Lane, TableState> made) {
-        Target target = targets.getFirst();
-        Head shown = target.versionForRepeat(original, drafts.get(target.lane()), draft -> {
-            TableState filed = draft.finish(true, step.uploads());
-            transaction.edit(draft.lineage().rows().edits().all());
-            made.put(target.lane(), filed);
-            return filed;
-        });
+    private Receipt asRepeated(Receipt original) {
+        Head shown = targets.getFirst().versionForRepeat(original, transaction, step.uploads());
         return shown == null
                 ? original
                 : new Receipt(
@@ -370,7 +385,7 @@ final class Attempt {
     }
 
     /** Clients delete their files at a 400, 403, 404 or 409, so whatever else is wrong, live files get a 422. */
-    private Refusal safeToActOn(Refusal refusal, Map<Lane, Draft> drafts) {
+    private Refusal safeToActOn(Refusal refusal) {
         if (!refusal.invitesCleanUp()) {
             return refusal;
         }
@@ -384,10 +399,10 @@ final class Attempt {
             return mayBeLive(refusal);
         }
         try {
-            targets.forEach(target -> target.requireNoLiveFiles(drafts.get(target.lane()), ledger, refusal));
+            targets.forEach(target -> target.requireNoLiveFiles(ledger, refusal));
             if (targets.stream()
-                    .anyMatch(it -> inFlight.anotherAdds(
-                            it.name(), it.repeats().refusalGuard().filesAtRisk(refusal), commit))) {
+                    .anyMatch(it -> flight.anotherAdds(
+                            it.name(), it.repeats().refusalGuard().filesAtRisk(refusal)))) {
                 throw Refusal.cannotTell("Another request is adding some of the same files. " + refusal.reason());
             }
             return refusal;

@@ -5,6 +5,7 @@ import io.waybill.catalog.Platform;
 import io.waybill.tables.files.CriticalSection;
 import io.waybill.tables.files.KeptReads;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -28,7 +29,7 @@ final class Builds {
     private final TableLocks locks;
     private final Platform platform;
     private KeptReads reads = new KeptReads();
-    private Map<Lane, Long> readInGenerations = Map.of();
+    private @Nullable Map<Lane, Lane.Tip> readOn;
     private int lostBuilds;
     private Duration lostTime = Duration.ZERO;
 
@@ -44,9 +45,14 @@ final class Builds {
      * @return that work's result, or null if the commit needs a new attempt
      */
     <T> @Nullable T run(List<Lane> lanes, Function<Map<Lane, Lane.Tip>, Supplier<T>> build) {
-        List<Long> tables = lanes.stream().map(Lane::tableId).toList();
+        List<Long> tables = new ArrayList<>(lanes.size());
+        for (Lane lane : lanes) {
+            tables.add(lane.tableId());
+        }
         return locks.holding(tables, unlock -> {
-            Map<Lane, Lane.Tip> tips = Maps.toMap(lanes, Lane::tip);
+            Map<Lane, Lane.Tip> tips = lanes.size() == 1
+                    ? Map.of(lanes.getFirst(), lanes.getFirst().tip())
+                    : Maps.toMap(lanes, Lane::tip);
             long beganNanos = platform.nanoTime();
             Hold hold = new Hold(unlock);
             Supplier<T> join = new CriticalSection(hold, readsFor(tips)).run(() -> build.apply(tips));
@@ -69,12 +75,15 @@ final class Builds {
 
     /** A writer whose commit has failed may write other files under the same names, so reads do not outlast a failure. */
     private KeptReads readsFor(Map<Lane, Lane.Tip> tips) {
-        Map<Lane, Long> generations = Maps.transformValues(tips, Lane.Tip::generation);
-        if (!generations.equals(readInGenerations)) {
+        if (readOn != null && !generationsOf(tips).equals(generationsOf(readOn))) {
             reads = new KeptReads();
-            readInGenerations = generations;
         }
+        readOn = tips;
         return reads;
+    }
+
+    private static Map<Lane, Long> generationsOf(Map<Lane, Lane.Tip> tips) {
+        return Maps.transformValues(tips, Lane.Tip::generation);
     }
 
     /** One build's hold on its locks. Its end and a wait race to settle whether it keeps them. */

@@ -3,15 +3,14 @@ package io.waybill.catalog.owner;
 import io.waybill.ledger.Ledger;
 import io.waybill.tables.files.Locations;
 import io.waybill.tables.state.Superseded;
-import java.util.Collections;
-import java.util.HashSet;
-import java.util.IdentityHashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
-import java.util.function.Supplier;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.iceberg.catalog.TableIdentifier;
 
@@ -25,100 +24,103 @@ import org.apache.iceberg.catalog.TableIdentifier;
  */
 final class InFlightCommits {
     private final Ledger ledger;
-    private final ConcurrentMap<TableIdentifier, Set<Commit>> byTable = new ConcurrentHashMap<>();
 
-    /** The keys of the commits that an attempt has refused because another commit adds the same files. */
-    private final Set<UUID> yielded = ConcurrentHashMap.newKeySet();
-
-    /** By a commit's key, the files that other requests were told they may delete while its own had yet to be read. */
-    private final ConcurrentMap<UUID, List<Set<String>>> forfeited = new ConcurrentHashMap<>();
-
-    /** The keys of the commits whose files have yet to be read. */
-    private final Set<UUID> unread = ConcurrentHashMap.newKeySet();
+    /** Each list is read and changed only under its table's lock in the map. */
+    private final ConcurrentMap<TableIdentifier, List<Flight>> byTable = new ConcurrentHashMap<>();
 
     InFlightCommits(Ledger ledger) {
         this.ledger = ledger;
     }
 
     /** Counts a commit as in flight while the work lasts. The files of one that is sure to be refused do not count. */
-    <T> T during(Commit commit, Supplier<T> work) {
+    <T> T during(Commit commit, Function<Flight, T> work) {
         List<TableChange> changes = commit.refusal() == null ? commit.changes() : List.of();
-        forfeited.put(commit.ticket().key(), List.of());
-        unread.add(commit.ticket().key());
-        changes.forEach(change -> byTable.compute(change.name(), (_, known) -> {
-            Set<Commit> commits = known != null ? known : Collections.newSetFromMap(new IdentityHashMap<>());
-            commits.add(commit);
-            return commits;
-        }));
+        Flight flight = new Flight(commit);
+        for (TableChange change : changes) {
+            byTable.compute(change.name(), (_, known) -> {
+                List<Flight> flights = known != null ? known : new ArrayList<>(2);
+                flights.add(flight);
+                return flights;
+            });
+        }
         try {
-            return work.get();
+            return work.apply(flight);
         } finally {
-            yielded.remove(commit.ticket().key());
-            noteRead(commit);
-            changes.forEach(change -> byTable.computeIfPresent(change.name(), (_, commits) -> {
-                commits.remove(commit);
-                return commits.isEmpty() ? null : commits;
-            }));
-            forfeited.remove(commit.ticket().key());
-        }
-    }
-
-    /** Notes that the commit's files have been read, so that others can be compared with them. */
-    void noteRead(Commit commit) {
-        unread.remove(commit.ticket().key());
-    }
-
-    /** Whether another request was told that it may delete one of this commit's files, before those were known. */
-    boolean isForfeited(Commit commit) {
-        List<Set<String>> others = forfeited.getOrDefault(commit.ticket().key(), List.of());
-        return !others.isEmpty()
-                && commit.changes().stream()
-                        .flatMap(change -> change.change().knownFiles())
-                        .map(Locations::canonical)
-                        .anyMatch(file -> others.stream().anyMatch(files -> files.contains(file)));
-    }
-
-    /**
-     * Whether another undecided commit is known to add one of these files to the table. One whose files are not
-     * known yet {@linkplain #isForfeited forfeits} them, since waiting for it would hold up every conflict.
-     *
-     * @throws Superseded if each such commit has already been refused for the sake of another. They will soon be
-     *     decided, so this one tries again, where refusing it too would let none of them land
-     */
-    boolean anotherAdds(TableIdentifier table, Set<String> canonicalFiles, Commit own) {
-        Stream.Builder<Commit> others = Stream.builder();
-        Set<UUID> unknown = new HashSet<>();
-        byTable.computeIfPresent(table, (_, commits) -> {
-            commits.forEach(others);
-            commits.stream()
-                    .map(other -> other.ticket().key())
-                    .filter(unread::contains)
-                    .forEach(unknown::add);
-            return commits;
-        });
-        List<UUID> undecided = others.build()
-                .filter(other -> !other.ticket().key().equals(own.ticket().key()))
-                .filter(other -> other.changes().stream()
-                        .filter(change -> change.name().equals(table))
-                        .flatMap(change -> change.change().knownFiles())
-                        .map(Locations::canonical)
-                        .anyMatch(canonicalFiles::contains))
-                .map(other -> other.ticket().key())
-                .filter(key -> ledger.record(key) == null)
-                .toList();
-        if (undecided.isEmpty()) {
-            if (!canonicalFiles.isEmpty()) {
-                unknown.forEach(key -> forfeited.computeIfPresent(
-                        key,
-                        (_, earlier) -> Stream.concat(earlier.stream(), Stream.of(canonicalFiles))
-                                .toList()));
+            for (TableChange change : changes) {
+                byTable.computeIfPresent(change.name(), (_, flights) -> {
+                    flights.remove(flight);
+                    return flights.isEmpty() ? null : flights;
+                });
             }
-            return false;
         }
-        if (yielded.containsAll(undecided) && !yielded.contains(own.ticket().key())) {
-            throw new Superseded();
+    }
+
+    /** One commit, through all its attempts. */
+    final class Flight {
+        private final Commit commit;
+
+        /** The files that other requests were told they may delete while its own had yet to be read. */
+        private final List<Set<String>> forfeited = new CopyOnWriteArrayList<>();
+
+        private volatile boolean isRead;
+
+        /** Whether an attempt has refused it because another commit adds the same files. */
+        private volatile boolean hasYielded;
+
+        private Flight(Commit commit) {
+            this.commit = commit;
         }
-        yielded.add(own.ticket().key());
-        return true;
+
+        /** Notes that the commit's files have been read, so that others can be compared with them. */
+        void noteRead() {
+            isRead = true;
+        }
+
+        /** Whether another request was told that it may delete one of this commit's files, before those were known. */
+        boolean isForfeited() {
+            return !forfeited.isEmpty()
+                    && knownFiles(_ -> true)
+                            .anyMatch(file -> forfeited.stream().anyMatch(files -> files.contains(file)));
+        }
+
+        /**
+         * Whether another undecided commit is known to add one of these files to the table. One whose files are not
+         * known yet {@linkplain #isForfeited forfeits} them, since waiting for it would hold up every conflict.
+         *
+         * @throws Superseded if each such commit has already been refused for the sake of another. They will soon be
+         *     decided, so this one tries again, where refusing it too would let none of them land
+         */
+        boolean anotherAdds(TableIdentifier table, Set<String> canonicalFiles) {
+            List<Flight> all = new ArrayList<>();
+            List<Flight> unread = new ArrayList<>();
+            byTable.computeIfPresent(table, (_, flights) -> {
+                all.addAll(flights);
+                flights.stream().filter(it -> !it.isRead).forEach(unread::add);
+                return flights;
+            });
+            List<Flight> undecided = all.stream()
+                    .filter(other -> !other.equals(this))
+                    .filter(other -> other.knownFiles(table::equals).anyMatch(canonicalFiles::contains))
+                    .filter(other -> ledger.record(other.commit.ticket().key()) == null)
+                    .toList();
+            if (undecided.isEmpty()) {
+                if (!canonicalFiles.isEmpty()) {
+                    unread.forEach(it -> it.forfeited.add(canonicalFiles));
+                }
+                return false;
+            }
+            if (undecided.stream().allMatch(it -> it.hasYielded) && !hasYielded) {
+                throw new Superseded();
+            }
+            hasYielded = true;
+            return true;
+        }
+
+        private Stream<String> knownFiles(Predicate<TableIdentifier> tables) {
+            return commit.changes().stream()
+                    .filter(change -> tables.test(change.name()))
+                    .flatMap(change -> change.change().knownFiles())
+                    .map(Locations::canonical);
+        }
     }
 }

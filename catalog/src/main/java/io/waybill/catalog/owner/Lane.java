@@ -2,7 +2,6 @@ package io.waybill.catalog.owner;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Iterables;
 import io.waybill.catalog.Waits;
 import io.waybill.ledger.Family;
 import io.waybill.ledger.Ledger;
@@ -245,7 +244,12 @@ final class Lane {
     }
 
     private int indexOf(Link link) {
-        return Iterables.indexOf(undecided, queued -> queued.step.equals(link.step));
+        for (int i = 0; i < undecided.size(); i++) {
+            if (undecided.get(i).step.equals(link.step)) {
+                return i;
+            }
+        }
+        return -1;
     }
 
     private void advance(@Nullable TableState table) {

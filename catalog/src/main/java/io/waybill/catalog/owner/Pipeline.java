@@ -110,16 +110,18 @@ public final class Pipeline {
 
     public Decision commit(Commit commit) {
         try {
-            return inFlight.during(commit, () -> decide(commit));
+            return inFlight.during(commit, flight -> decide(commit, flight));
         } catch (UnavailableException e) {
             // The reason may name one of the table's files.
             throw commit.caller().denial() == null ? e : new UnavailableException("The commit cannot be decided now");
         }
     }
 
-    private Decision decide(Commit commit) {
-        List<TableIdentifier> names =
-                commit.changes().stream().map(TableChange::name).toList();
+    private Decision decide(Commit commit, InFlightCommits.Flight flight) {
+        List<TableIdentifier> names = new ArrayList<>(commit.changes().size());
+        for (TableChange change : commit.changes()) {
+            names.add(change.name());
+        }
 
         if (names.size() > 1
                 && names.stream()
@@ -142,11 +144,11 @@ public final class Pipeline {
             }
             stages.end(Stage.QUEUE);
             Attempt attempt = new Attempt(
-                    commit, beganMillis, ledger, lanes, inFlight, censuses, secondNames, platform, this::newStep);
+                    commit, beganMillis, ledger, lanes, flight, censuses, secondNames, platform, this::newStep);
             if (!attempt.hasDistinctTables()) {
                 return null;
             }
-            List<Attempt.Outlook> outlooks = attempt.prepare(warehouse.parallel());
+            Attempt.Outlook outlook = attempt.prepare(warehouse.parallel());
             stages.end(Stage.FETCH);
             boolean aside = timeout.standsAside(attempt.lanes());
             if (!aside && timeout.waitsOutPause(attempt.lanes())) {
@@ -160,9 +162,9 @@ public final class Pipeline {
             Writer writer = new Writer(
                     commit.caller().client(),
                     commit.changes().getFirst().change().snapshotId(),
-                    outlooks.stream().allMatch(Attempt.Outlook.MOVABLE::equals),
+                    outlook == Attempt.Outlook.MOVABLE,
                     names.size() == 1 && commit.changes().getFirst().change().revalidates());
-            try (Turns.Pass pass = turns.pass(names, writer, outlooks.contains(Attempt.Outlook.DOOMED));
+            try (Turns.Pass pass = turns.pass(names, writer, outlook == Attempt.Outlook.DOOMED);
                     Step step = attempt.step()) {
                 attempts.add(step);
                 Decision intended = attempt.enqueue(builds, aside);
@@ -313,10 +315,15 @@ public final class Pipeline {
             return;
         }
         long winner = decision.outcome() instanceof Outcome.Committed(Receipt receipt, String _) ? receipt.stamp() : 0;
-        attempts.stream()
-                .filter(step -> step.stamp() != winner)
-                .forEach(step -> step.uploads().discard());
-        if (attempts.stream().noneMatch(step -> step.stamp() == winner)) {
+        boolean hasWon = false;
+        for (Step step : attempts) {
+            if (step.stamp() == winner) {
+                hasWon = true;
+            } else {
+                step.uploads().discard();
+            }
+        }
+        if (!hasWon) {
             commit.sharedFiles().discard();
         }
     }

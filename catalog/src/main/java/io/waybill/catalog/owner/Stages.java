@@ -8,6 +8,7 @@ import java.util.function.Supplier;
 /** A stopwatch that splits a commit's time at its owner. A commit that is tried again adds to each stage. */
 public final class Stages {
     private static final ScopedValue<Stages> CURRENT = ScopedValue.newInstance();
+    private static final Stage[] STAGES = Stage.values();
 
     public enum Stage {
         /** Being admitted and parsed, and waiting for a twin, a loan, a turn or the table's lock. */
@@ -20,7 +21,8 @@ public final class Stages {
         REPLY
     }
 
-    private final Map<Stage, Long> nanos = new EnumMap<>(Stage.class);
+    private final long[] nanos = new long[STAGES.length];
+    private final boolean[] hasEnded = new boolean[STAGES.length];
     private final LongSupplier clock;
     private long lastNanos;
 
@@ -41,12 +43,19 @@ public final class Stages {
     /** Gives a stage the time since the last one ended. */
     public synchronized void end(Stage stage) {
         long now = clock.getAsLong();
-        nanos.merge(stage, now - lastNanos, Long::sum);
+        nanos[stage.ordinal()] += now - lastNanos;
+        hasEnded[stage.ordinal()] = true;
         lastNanos = now;
     }
 
     /** The stages that have ended, in order. */
     public synchronized Map<Stage, Long> nanos() {
-        return new EnumMap<>(nanos);
+        Map<Stage, Long> ended = new EnumMap<>(Stage.class);
+        for (Stage stage : STAGES) {
+            if (hasEnded[stage.ordinal()]) {
+                ended.put(stage, nanos[stage.ordinal()]);
+            }
+        }
+        return ended;
     }
 }

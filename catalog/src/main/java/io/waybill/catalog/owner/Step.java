@@ -1,5 +1,6 @@
 package io.waybill.catalog.owner;
 
+import com.google.common.collect.Iterables;
 import io.waybill.catalog.Waits;
 import io.waybill.catalog.keys.Transaction;
 import io.waybill.ledger.Command;
@@ -15,9 +16,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -39,10 +38,12 @@ final class Step implements AutoCloseable {
     private final Waits waits;
     private final List<QueueSlots> taken = new ArrayList<>();
     private final List<CompletableFuture<Boolean>> predecessorsProposed = new ArrayList<>();
-    private final Map<Lane, Lane.Link> links = new LinkedHashMap<>();
-    private final Map<Lane, Head> bases = new LinkedHashMap<>();
+    private final List<Place> places = new ArrayList<>(1);
     private final CompletableFuture<Boolean> proposed = new CompletableFuture<>();
     private final CompletableFuture<Boolean> applied = new CompletableFuture<>();
+
+    /** Where it stands in one lane, and on which version. */
+    private record Place(Lane lane, Lane.Link link, Head base) {}
 
     Step(long stamp, Uploads uploads, Transaction transaction, Waits waits) {
         this.waits = waits;
@@ -93,7 +94,9 @@ final class Step implements AutoCloseable {
     void join(Lane lane, Lane.Tip tip, @Nullable TableState made) {
         TableState base = tip.table();
         Head head = base == null ? Head.NONE : base.head();
-        Invariant.check(!bases.containsKey(lane), "A step must join table %d only once", lane.tableId());
+        for (Place place : places) {
+            Invariant.check(!place.lane.equals(lane), "A step must join table %d only once", lane.tableId());
+        }
         Invariant.check(
                 made == null || (made.id() == lane.tableId() && made.head().stamp() == stamp),
                 "A step must queue only a version that it made for table %d",
@@ -103,14 +106,14 @@ final class Step implements AutoCloseable {
                 "A step must build directly on the version that it requires of table %d",
                 lane.tableId());
         transaction.require(head.isCurrent(lane.tableId()));
-        bases.put(lane, head);
+
         if (tip.after() != null) {
             predecessorsProposed.add(tip.after().proposed);
         }
         Lane.Link link = made == null
                 ? new Lane.Link(this, base, null)
                 : new Lane.Link(this, made, tip.rows().edits());
-        links.put(lane, link);
+        places.add(new Place(lane, link, head));
         lane.enqueue(link, tip);
     }
 
@@ -160,14 +163,21 @@ final class Step implements AutoCloseable {
     }
 
     private void leave(boolean landed) {
-        if (landed) {
-            links.forEach(Lane::settle);
-        } else {
-            // No step behind an unproposed one is proposed. If those stayed, each retry would queue behind the next to
-            // fail.
-            links.forEach(proposed.getNow(false) ? Lane::abandon : Lane::abandonFrom);
+        if (applied.isDone()) {
+            return;
         }
-        links.clear();
+        for (Place place : places) {
+            if (landed) {
+                place.lane.settle(place.link);
+            } else if (proposed.getNow(false)) {
+                place.lane.abandon(place.link);
+            } else {
+                // No step behind an unproposed one is proposed. If those stayed, each retry would queue behind the next
+                // to
+                // fail.
+                place.lane.abandonFrom(place.link);
+            }
+        }
         release(landed);
         applied.complete(landed);
         giveSlotsBack();
@@ -191,7 +201,7 @@ final class Step implements AutoCloseable {
     }
 
     private CompletableFuture<Verdict> submit(Ledger ledger, Command command) {
-        if (!predecessorsProposed.stream().allMatch(CompletableFuture::join) || wouldUndoAQueue()) {
+        if (Iterables.any(predecessorsProposed, it -> !it.join()) || wouldUndoAQueue()) {
             return CompletableFuture.completedFuture(new Verdict.Stale());
         }
         Invariant.check(uploads.areWritten(), "A version's files must be in storage before it is proposed");
@@ -201,8 +211,7 @@ final class Step implements AutoCloseable {
     }
 
     private boolean wouldUndoAQueue() {
-        return hasGivenWay()
-                && !bases.entrySet().stream().allMatch(it -> it.getKey().endsAt(it.getValue()));
+        return hasGivenWay() && !places.stream().allMatch(it -> it.lane.endsAt(it.base));
     }
 
     /**
@@ -210,6 +219,10 @@ final class Step implements AutoCloseable {
      * a loop, where recursion through a long queue would overflow the stack.
      */
     private void release(boolean isProposed) {
+        if (proposed.getNumberOfDependents() == 0) {
+            proposed.complete(isProposed);
+            return;
+        }
         Runnable release = () -> proposed.complete(isProposed);
         if (RELEASES.isBound()) {
             RELEASES.get().add(release);

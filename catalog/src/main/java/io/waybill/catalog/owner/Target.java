@@ -42,9 +42,8 @@ import io.waybill.tables.state.Head;
 import io.waybill.tables.state.Lineage;
 import io.waybill.tables.state.Overlay;
 import io.waybill.tables.state.TableState;
-import io.waybill.tables.state.WindowRule;
 import java.util.List;
-import java.util.function.Function;
+import java.util.Map;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.apache.iceberg.catalog.TableIdentifier;
@@ -66,6 +65,13 @@ final class Target {
     private final byte @Nullable [] nameRow;
     private final @Nullable Long namedId;
     private final @Nullable Lane lane;
+
+    // Null until the attempt builds, and for a name that is no table's.
+    private Lane.@Nullable Tip tip;
+    private @Nullable Draft draft;
+
+    private List<Repeats.Earlier> earlier = List.of();
+    private @Nullable TableState made;
 
     Target(TableChange change, Caller caller, Transaction transaction, Lanes lanes, RandomGenerator random) {
         this.change = change;
@@ -106,11 +112,40 @@ final class Target {
         return change.naming() != TableChange.Naming.KEEP && change.naming() != TableChange.Naming.RELEASE;
     }
 
-    /** A table that is unregistered leaves with a file that holds all of its history. */
-    WindowRule.Finder windows(Rows rows) {
-        return change.naming() == TableChange.Naming.RELEASE
-                ? _ -> null
-                : Inherited.windows(rows, change.name().namespace());
+    /** Begins the table's next version. A table that is unregistered leaves with a file that holds all of its history. */
+    void begin(Map<Lane, Lane.Tip> tips, long stamp, long clockMillis, Rows rows) {
+        if (lane != null) {
+            tip = requireNonNull(tips.get(lane));
+            draft = lane.draft(tip, stamp);
+            draft.readClock(clockMillis);
+            draft.findWindowBy(
+                    change.naming() == TableChange.Naming.RELEASE
+                            ? _ -> null
+                            : Inherited.windows(rows, change.name().namespace()));
+        }
+    }
+
+    @Nullable
+    Draft draft() {
+        return draft;
+    }
+
+    /** The version that its draft builds on. */
+    @Nullable
+    TableState base() {
+        return tip == null ? null : tip.table();
+    }
+
+    /** Forgets the version that it has made, since the commit is refused. */
+    void undo() {
+        made = null;
+    }
+
+    /** Has the step join the table's lane, with the version that was made here, if any. */
+    void join(Step step) {
+        if (lane != null) {
+            step.join(lane, requireNonNull(tip), made);
+        }
     }
 
     /** Whether its writer expects a UUID that the table with the name lacks. */
@@ -123,7 +158,12 @@ final class Target {
     }
 
     /** Its snapshots that have landed before: in this table, or in the one its writer meant, since renamed or dropped. */
-    List<Repeats.Earlier> earlier(@Nullable Draft draft, Rows rows) {
+    List<Repeats.Earlier> findEarlier(Rows rows) {
+        earlier = search(rows);
+        return earlier;
+    }
+
+    private List<Repeats.Earlier> search(Rows rows) {
         if (!meansAnother(draft)) {
             if (draft != null && repeats.snapshots() > 0) {
                 RegisteredRuns.recover(draft);
@@ -135,7 +175,7 @@ final class Target {
             throw mayHaveLandedElsewhere();
         }
         try {
-            List<Repeats.Earlier> elsewhere = meantInstead(draft, rows)
+            List<Repeats.Earlier> elsewhere = meantInstead(rows)
                     .map(repeats::earlier)
                     .filter(parts -> !parts.isEmpty())
                     .findFirst()
@@ -169,20 +209,26 @@ final class Target {
      * @return null if the reply shows the original's version, or no table
      */
     @Nullable
-    Head versionForRepeat(Receipt original, @Nullable Draft draft, Function<Draft, TableState> finish) {
+    Head versionForRepeat(Receipt original, Transaction transaction, Uploads uploads) {
         if (!change().needsFile()
                 || repeats.adds(original.snapshotId())
                 || draft == null
                 || draft.tableId() != original.tableId()) {
             return null;
         }
-        return draft.base().file() != null
-                ? draft.base()
-                : draft.fitsInFile() ? finish.apply(draft).head() : null;
+        if (draft.base().file() != null) {
+            return draft.base();
+        }
+        if (!draft.fitsInFile()) {
+            return null;
+        }
+        made = draft.finish(true, uploads);
+        transaction.edit(draft.lineage().rows().edits().all());
+        return made.head();
     }
 
     /** Whether it is a standard commit without updates, which the version that it finds can answer. */
-    boolean changesNothing(@Nullable Draft draft) {
+    boolean changesNothing() {
         return change.naming() == TableChange.Naming.KEEP
                 && change().needsFile()
                 && change().updates().isEmpty()
@@ -204,7 +250,7 @@ final class Target {
      *
      * @param withoutMoot whether to leave out the updates that would change nothing by now
      */
-    Extras.Part extrasAsked(@Nullable Draft draft, List<Repeats.Earlier> earlier, boolean withoutMoot) {
+    Extras.Part extrasAsked(boolean withoutMoot) {
         if (meansAnother(draft)) {
             return new Extras.Part(
                     earlier.isEmpty() ? 0 : earlier.getFirst().receipt().tableId(), change(), _ -> false);
@@ -218,7 +264,7 @@ final class Target {
      * Refuses with a 422 if this table, or the one its writer meant, has a file that the change would add. Without a
      * UUID, the writer may mean any table that has lately had the name.
      */
-    void requireNoLiveFiles(@Nullable Draft draft, Ledger ledger, Refusal otherwise) {
+    void requireNoLiveFiles(Ledger ledger, Refusal otherwise) {
         Rows rows = ledger.rows();
         if (draft != null) {
             repeats.refusalGuard()
@@ -226,7 +272,7 @@ final class Target {
                             new Lineage(draft.tableId(), draft.lineage().rows().before()), otherwise, ledger);
         }
         Stream<Lineage> meant = change().tableUuid() != null
-                ? meantInstead(draft, rows)
+                ? meantInstead(rows)
                 : lineages(FormerName.tables(rows, change.name()), rows);
         try {
             meant.forEach(table -> repeats.refusalGuard().requireNoLiveFiles(table, otherwise, ledger));
@@ -239,7 +285,7 @@ final class Target {
     }
 
     /** The tables with the UUID that the writer expects, if the name is not on one of them. */
-    private Stream<Lineage> meantInstead(@Nullable Draft draft, Rows rows) {
+    private Stream<Lineage> meantInstead(Rows rows) {
         String uuid = change().tableUuid();
         return uuid != null && meansAnother(draft) ? lineages(Uuids.tables(rows, uuid), rows) : Stream.empty();
     }
@@ -261,8 +307,7 @@ final class Target {
     }
 
     /** Makes the table's next version, and adds it and its name to the transaction. */
-    TableState apply(
-            @Nullable Draft draft, List<Long> extras, Transaction transaction, Overlaps overlaps, Uploads uploads) {
+    TableState apply(List<Long> extras, Transaction transaction, Overlaps overlaps, Uploads uploads) {
         TableIdentifier name = change.name();
         if (change.naming() == TableChange.Naming.ASSERT_CREATE && namedId != null) {
             throw new Refusal(Problem.ALREADY_EXISTS, "Requirement failed: table already exists: " + name);
@@ -340,16 +385,17 @@ final class Target {
                     .forEach(transaction::require);
         }
         new Changed(table.id(), name).keep(transaction, draft.base(), draft.nowMillis());
+        made = table;
         return table;
     }
 
     /** @throws LeftGrants.InTheWay if an earlier table's grants would open the one that it has made */
-    void takeName(TableState table, Transaction transaction) {
+    void takeName(Transaction transaction) {
         if (!creates()) {
             return;
         }
         LeftGrants grants = new LeftGrants(transaction, name());
-        String uuid = table.definition().metadata().uuid();
+        String uuid = requireNonNull(made).definition().metadata().uuid();
         if (namedId == null) {
             grants.admit(uuid);
         } else {

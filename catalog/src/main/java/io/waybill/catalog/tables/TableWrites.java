@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import io.waybill.catalog.Caller;
 import io.waybill.catalog.Clearance;
@@ -51,6 +52,7 @@ import io.waybill.tables.manifest.Manifests;
 import io.waybill.tables.state.Definition;
 import io.waybill.tables.state.ShownProperties;
 import io.waybill.tables.validity.DefinitionRules;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -58,7 +60,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.Schema;
@@ -104,12 +105,13 @@ public final class TableWrites {
 
     /** The time of the first snapshot that a standard commit or transaction adds. */
     public static @Nullable Long snapshotMillis(@Nullable JsonNode body) {
-        return updatesOf(body)
-                .map(update -> update.path("snapshot").path("timestamp-ms"))
-                .filter(JsonNode::isIntegralNumber)
-                .map(JsonNode::asLong)
-                .findFirst()
-                .orElse(null);
+        for (JsonNode update : updatesOf(body)) {
+            JsonNode millis = update.path("snapshot").path("timestamp-ms");
+            if (millis.isIntegralNumber()) {
+                return millis.asLong();
+            }
+        }
+        return null;
     }
 
     /** Whether a commit without a key adds a snapshot whose time is too far off to stand in for one. It must not land. */
@@ -118,12 +120,13 @@ public final class TableWrites {
     }
 
     /** The updates in the body of a commit or a transaction, as they were sent. */
-    public static Stream<JsonNode> updatesOf(@Nullable JsonNode body) {
+    public static Iterable<JsonNode> updatesOf(@Nullable JsonNode body) {
         if (body == null) {
-            return Stream.empty();
+            return List.of();
         }
-        return (body.has("table-changes") ? body.get("table-changes").valueStream() : Stream.of(body))
-                .flatMap(change -> change.path("updates").valueStream());
+        return body.has("table-changes")
+                ? Iterables.concat(Iterables.transform(body.get("table-changes"), change -> change.path("updates")))
+                : body.path("updates");
     }
 
     public Decision commitTable(Request request, JsonNode body, Ticket ticket) {
@@ -177,10 +180,13 @@ public final class TableWrites {
     private Decision append(Request request, List<Map.Entry<TableIdentifier, JsonNode>> appends, Ticket ticket) {
         Uploads manifests = new Uploads(warehouse);
         boolean mayRebase = !Boolean.FALSE.equals(request.caller().rebase());
-        List<TableChange> changes = appends.stream()
-                .map(it -> new TableChange(
-                        it.getKey(), Naming.KEEP, new Append(it.getValue(), mayRebase, random, snapshots, manifests)))
-                .toList();
+        List<TableChange> changes = new ArrayList<>(appends.size());
+        for (var append : appends) {
+            changes.add(new TableChange(
+                    append.getKey(),
+                    Naming.KEEP,
+                    new Append(append.getValue(), mayRebase, random, snapshots, manifests)));
+        }
         awaitChecks(changes);
         return pipeline.commit(new Commit(ticket, request.caller(), confined(request, changes), manifests, false));
     }
@@ -295,16 +301,20 @@ public final class TableWrites {
     }
 
     private void awaitChecks(List<TableChange> changes) {
-        checks.beforeCommit(changes.stream()
-                .filter(it -> it.naming() == Naming.KEEP)
-                .map(TableChange::name)
-                .toList());
+        List<TableIdentifier> kept = new ArrayList<>(changes.size());
+        for (TableChange change : changes) {
+            if (change.naming() == Naming.KEEP) {
+                kept.add(change.name());
+            }
+        }
+        checks.beforeCommit(kept);
+        if (kept.size() < changes.size()) {
+            Footprints.complete(ledger);
+        }
     }
 
     private List<TableChange> confined(Request request, List<TableChange> changes) {
-        if (changes.stream().anyMatch(it -> it.naming() != Naming.KEEP)) {
-            Footprints.complete(ledger);
-        }
+
         if (!request.caller().confined()) {
             return changes;
         }

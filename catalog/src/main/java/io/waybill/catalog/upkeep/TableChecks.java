@@ -157,8 +157,11 @@ public final class TableChecks {
      */
     public void beforeCommit(List<TableIdentifier> names) {
         // The pipeline catches up before it takes a name to be free, and would then find a table that is just back.
-        if (names.stream().anyMatch(name -> Naming.of(ledger.rows(), name).isFree())) {
-            Parallel.await(ledger.sync());
+        for (TableIdentifier name : names) {
+            if (Naming.of(ledger.rows(), name).isFree()) {
+                Parallel.await(ledger.sync());
+                break;
+            }
         }
         List<Changed> tables = new ArrayList<>();
         for (TableIdentifier name : names) {

@@ -24,12 +24,21 @@ record Area(long hash, long changedMillis, List<Long> batchIds) {
 
     static long hashOf(String path) {
         String directory = Locations.canonical(Locations.directoryOf(path));
-        Matcher hashed = HASHED_PREFIX.matcher(directory);
-        int end = hashed.find() ? hashed.start() : directory.length() - 1;
+        int end = endBeforeHashedPrefix(directory);
         while (directory.lastIndexOf('=', end) > directory.lastIndexOf('/', end - 1)) {
             end = directory.lastIndexOf('/', end - 1);
         }
         return DeletionLocks.hash(directory.substring(0, end + 1));
+    }
+
+    private static int endBeforeHashedPrefix(String directory) {
+        if (directory.contains("/0") || directory.contains("/1")) {
+            Matcher hashed = HASHED_PREFIX.matcher(directory);
+            if (hashed.find()) {
+                return hashed.start();
+            }
+        }
+        return directory.length() - 1;
     }
 
     static Area read(Rows rows, long hash) {

@@ -1,10 +1,6 @@
 package io.waybill.tables.cleanup;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
-import com.google.common.hash.Hashing;
 import io.waybill.ledger.BackupHolds;
 import io.waybill.ledger.Command;
 import io.waybill.ledger.Condition;
@@ -14,6 +10,7 @@ import io.waybill.ledger.Packer;
 import io.waybill.ledger.UnavailableException;
 import io.waybill.ledger.Unpacker;
 import io.waybill.ledger.Verdict;
+import io.waybill.tables.Hash;
 import io.waybill.tables.files.Locations;
 import io.waybill.tables.files.Parallel;
 import java.nio.ByteBuffer;
@@ -24,7 +21,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -60,15 +56,18 @@ public record DeletionLocks(Ledger ledger) {
      * @param beganMillis the ledger's time before the change first asked storage for anything
      */
     public void admit(Collection<String> paths, long beganMillis, Consumer<Condition> conditions) {
-        Supplier<UnfinishedDeletions> unfinished = Suppliers.memoize(this::unfinished);
+        UnfinishedDeletions unfinished = null;
         Map<Long, List<LockedBatch>> byArea = new HashMap<>();
         Map<String, List<LockedBatch>> byDirectory = new HashMap<>();
         for (String path : paths) {
             long hash = hash(path);
-            List<LockedBatch> batches = byDirectory.computeIfAbsent(
-                    Locations.directoryOf(path),
-                    directory -> byArea.computeIfAbsent(
-                            Area.hashOf(directory), area -> batchesSince(area, path, beganMillis, conditions)));
+            String directory = Locations.directoryOf(path);
+            List<LockedBatch> batches = byDirectory.get(directory);
+            if (batches == null) {
+                batches = byArea.computeIfAbsent(
+                        Area.hashOf(directory), area -> batchesSince(area, path, beganMillis, conditions));
+                byDirectory.put(directory, batches);
+            }
             for (LockedBatch batch : batches) {
                 boolean isRecent = batch.untilMillis() >= beganMillis;
                 if (path.endsWith("/") ? isRecent : batch.mayHave(hash, ledger.rows())) {
@@ -81,7 +80,8 @@ public record DeletionLocks(Ledger ledger) {
                 throw beingDeleted(path);
             }
             if (lock.untilMillis() != 0) {
-                unfinished.get().refuse(path);
+                unfinished = unfinished == null ? unfinished() : unfinished;
+                unfinished.refuse(path);
                 conditions.accept(lock.isUnchanged());
             }
         }
@@ -91,8 +91,11 @@ public record DeletionLocks(Ledger ledger) {
             long areaHash, String path, long beganMillis, Consumer<Condition> conditions) {
         Area area = Area.read(ledger.rows(), areaHash);
         conditions.accept(area.isUnchanged());
+        if (area.changedMillis() == 0) {
+            return List.of();
+        }
         List<LockedBatch> batches = area.batches(ledger.rows());
-        if (area.changedMillis() != 0 && beganMillis < ledger.now() - LONGEST_CHANGE_MILLIS) {
+        if (beganMillis < ledger.now() - LONGEST_CHANGE_MILLIS) {
             throw beingDeleted(path);
         }
         return batches.stream()
@@ -269,9 +272,7 @@ public record DeletionLocks(Ledger ledger) {
     }
 
     static long hash(String path) {
-        return Hashing.murmur3_128()
-                .hashString(Locations.canonical(fileOf(path)), UTF_8)
-                .asLong();
+        return Hash.of(Locations.canonical(fileOf(path))).first();
     }
 
     /** A commit names a deletion vector by its file and its offset there. */

@@ -18,10 +18,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -61,20 +61,25 @@ public final class SecondNames {
         }
         boolean isAllMarked = rows.get(everywhere) != null;
         List<String> doubtful = new ArrayList<>();
-        draft.restsOn().stream()
-                .collect(Collectors.groupingBy(Locations::directoryOf, TreeMap::new, Collectors.toList()))
-                .forEach((directory, names) -> {
-                    byte[] area = RowKind.RESPELLED
-                            .of(draft.tableId())
-                            .fixed(Area.hashOf(FileNames.identity(directory)))
-                            .pack();
-                    if (!territory.isUsualSpelling(directory)) {
-                        mark.accept(area);
-                    }
-                    if (isAllMarked || rows.get(area) != null) {
-                        files(names.stream()).forEach(doubtful::add);
-                    }
-                });
+        SortedMap<String, List<String>> byDirectory = new TreeMap<>();
+        for (String name : draft.restsOn()) {
+            byDirectory
+                    .computeIfAbsent(Locations.directoryOf(name), _ -> new ArrayList<>())
+                    .add(name);
+        }
+        for (var names : byDirectory.entrySet()) {
+            String directory = names.getKey();
+            byte[] area = RowKind.RESPELLED
+                    .of(draft.tableId())
+                    .fixed(Area.hashOf(FileNames.identity(directory)))
+                    .pack();
+            if (!territory.isUsualSpelling(directory)) {
+                mark.accept(area);
+            }
+            if (isAllMarked || rows.get(area) != null) {
+                files(names.getValue().stream()).forEach(doubtful::add);
+            }
+        }
         if (!doubtful.isEmpty()) {
             check(base, draft, doubtful);
         }

@@ -21,6 +21,14 @@ final class ImpliedParents {
     private ImpliedParents() {}
 
     static List<MetadataUpdate> fillIn(List<MetadataUpdate> updates, Requirements requirements) {
+        boolean hasOne = false;
+        for (MetadataUpdate update : updates) {
+            hasOne |= update instanceof MetadataUpdate.AddSnapshot add && isAppendWithoutParent(add.snapshot());
+        }
+        return hasOne ? withParents(updates, requirements) : updates;
+    }
+
+    private static List<MetadataUpdate> withParents(List<MetadataUpdate> updates, Requirements requirements) {
         Map<String, Long> heads = new HashMap<>();
         for (AssertRefSnapshotID assertion : requirements.refs()) {
             heads.put(assertion.refName(), Requirements.expected(assertion));

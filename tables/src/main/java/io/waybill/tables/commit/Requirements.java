@@ -3,6 +3,7 @@ package io.waybill.tables.commit;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.state.Draft;
 import io.waybill.tables.state.SnapshotInfo;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.apache.iceberg.SnapshotRef;
@@ -13,9 +14,17 @@ import org.apache.iceberg.UpdateRequirement.AssertTableUUID;
 import org.jspecify.annotations.Nullable;
 
 /** What a writer asserts about a table. */
-public record Requirements(List<UpdateRequirement> all) {
-    boolean createsTable() {
-        return all.stream().anyMatch(AssertTableDoesNotExist.class::isInstance);
+public record Requirements(List<UpdateRequirement> all, List<AssertRefSnapshotID> refs, boolean createsTable) {
+    public static Requirements of(List<UpdateRequirement> all) {
+        List<AssertRefSnapshotID> refs = new ArrayList<>(1);
+        boolean createsTable = false;
+        for (UpdateRequirement requirement : all) {
+            createsTable |= requirement instanceof AssertTableDoesNotExist;
+            if (requirement instanceof AssertRefSnapshotID ref) {
+                refs.add(ref);
+            }
+        }
+        return new Requirements(all, refs, createsTable);
     }
 
     @Nullable
@@ -26,13 +35,6 @@ public record Requirements(List<UpdateRequirement> all) {
             }
         }
         return null;
-    }
-
-    public List<AssertRefSnapshotID> refs() {
-        return all.stream()
-                .filter(AssertRefSnapshotID.class::isInstance)
-                .map(AssertRefSnapshotID.class::cast)
-                .toList();
     }
 
     /** Refuses unless all hold, apart from those on refs: these are returned if they fail, since a rebase may answer them. */
@@ -50,9 +52,13 @@ public record Requirements(List<UpdateRequirement> all) {
                 });
             }
         }
-        return refs().stream()
-                .filter(ref -> !Objects.equals(expected(ref), draft.headOf(ref.refName())))
-                .toList();
+        List<AssertRefSnapshotID> failed = new ArrayList<>();
+        for (AssertRefSnapshotID ref : refs) {
+            if (!Objects.equals(expected(ref), draft.headOf(ref.refName()))) {
+                failed.add(ref);
+            }
+        }
+        return failed;
     }
 
     static @Nullable Long expected(AssertRefSnapshotID assertion) {

@@ -1,8 +1,6 @@
 package io.waybill.tables.commit;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.google.common.hash.Hashing;
+import io.waybill.tables.Hash;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.cleanup.Expiry;
 import io.waybill.tables.commit.definition.DefinitionsInUse;
@@ -28,7 +26,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Puts snapshots into drafts: as their writers built them, or built here on the newest parent. */
@@ -86,14 +83,18 @@ public final class Snapshots {
 
     private void add(Draft draft, SnapshotInfo snapshot, List<Manifest> list, Files files) {
         draft.addSnapshot(snapshot, files.source, Delta.liveFiles(list));
-        Stream.concat(files.added.stream(), files.manifests.keySet().stream())
-                .forEach(file -> Footprint.addFile(draft, file));
+        for (String file : files.added) {
+            Footprint.addFile(draft, file);
+        }
+        for (String manifest : files.manifests.keySet()) {
+            Footprint.addFile(draft, manifest);
+        }
         Footprint.addFile(draft, snapshot.manifestList());
         DefinitionsInUse.note(draft, snapshot, list);
         FileGuard.admit(draft, snapshot, files.added, files.removed, files.partitions);
         manifests.parents().advance(draft.lineage(), new Listed(draft.receipt(), snapshot, list));
         for (Manifest manifest : list) {
-            AvroFile file = files.manifests.get(manifest.path());
+            AvroFile file = manifest.snapshotId() == snapshot.id() ? files.manifests.get(manifest.path()) : null;
             if (file != null) {
                 manifests.remember(manifest, file);
             }
@@ -115,22 +116,28 @@ public final class Snapshots {
             Uploads uploads) {
         Definition table = draft.definition();
         long sequenceNumber = formatVersion == 1 ? 0 : draft.lastSequenceNumber() + 1;
-        List<Manifest> kept =
-                content.kept().stream().filter(Manifest::hasLiveFiles).toList();
-
-        List<Manifest> list = new ArrayList<>();
-        content.created().forEach(manifest -> list.add(manifest.addedBy(sent.id(), sequenceNumber)));
+        List<Manifest> kept = new ArrayList<>(content.kept().size());
+        for (Manifest manifest : content.kept()) {
+            if (manifest.hasLiveFiles()) {
+                kept.add(manifest);
+            }
+        }
+        List<Manifest> list = new ArrayList<>(content.created().size() + kept.size());
+        for (Manifest manifest : content.created()) {
+            list.add(manifest.addedBy(sent.id(), sequenceNumber));
+        }
         for (Manifest manifest : content.isOnHead() ? merger.shorten(draft, sent.id(), kept, uploads) : kept) {
             boolean merged = manifest.sequenceNumber() == Manifest.UNASSIGNED;
             list.add(merged ? manifest.addedBy(sent.id(), sequenceNumber) : manifest);
         }
-        if (formatVersion >= 2 && !list.stream().allMatch(Manifest::hasCounts)) {
-            throw Refusal.badRequest("The table has manifests without file counts; rewrite its manifests first");
+        int created = 0;
+        for (Manifest manifest : list) {
+            if (formatVersion >= 2 && !manifest.hasCounts()) {
+                throw Refusal.badRequest("The table has manifests without file counts; rewrite its manifests first");
+            }
+            created += manifest.snapshotId() == sent.id() ? 1 : 0;
         }
         Long addedRows = formatVersion >= 3 ? assignRowIds(list, draft.nextRowId()) : null;
-        int created = (int) list.stream()
-                .filter(manifest -> manifest.snapshotId() == sent.id())
-                .count();
         List<Manifest> parentList = Listed.manifestsOf(parent);
         int replaced = parentList.size() - (list.size() - created);
 
@@ -174,12 +181,14 @@ public final class Snapshots {
 
     /** Notes the manifests of its parent that a snapshot does without. */
     public void retire(Draft draft, SnapshotInfo snapshot, List<Manifest> dropped) {
-        dropped.forEach(manifests::forget);
-        Expiry.retire(draft, snapshot, dropped);
+        if (!dropped.isEmpty()) {
+            dropped.forEach(manifests::forget);
+            Expiry.retire(draft, snapshot, dropped);
+        }
     }
 
     public static long sourceOf(String sent) {
-        return Hashing.murmur3_128().hashString(sent, UTF_8).asLong();
+        return Hash.of(sent).first();
     }
 
     /**

@@ -1,14 +1,13 @@
 package io.waybill.tables.commit;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.Collections2;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.commit.compat.EagerExpiry;
-import io.waybill.tables.commit.compat.ExpiryCleanUp;
 import io.waybill.tables.commit.compat.HiddenHistory;
+import io.waybill.tables.commit.compat.RemovalGuards;
 import io.waybill.tables.commit.compat.Sender;
-import io.waybill.tables.commit.compat.SparedSnapshot;
 import io.waybill.tables.commit.compat.StalePlans;
 import io.waybill.tables.commit.compat.StockUpserts;
 import io.waybill.tables.commit.definition.ChosenIds;
@@ -21,7 +20,6 @@ import io.waybill.tables.commit.rebase.Reach;
 import io.waybill.tables.commit.rebase.RebaseConsent;
 import io.waybill.tables.commit.rebase.RebaseRules;
 import io.waybill.tables.commit.rebase.WriteKind;
-import io.waybill.tables.commit.schema.KeySchemas;
 import io.waybill.tables.commit.schema.NewFileTypes;
 import io.waybill.tables.commit.schema.ReadableBranches;
 import io.waybill.tables.commit.validation.SentChecks;
@@ -36,6 +34,8 @@ import io.waybill.tables.state.Draft;
 import io.waybill.tables.state.HeadTag;
 import io.waybill.tables.state.Lineage;
 import io.waybill.tables.state.SnapshotInfo;
+import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -57,6 +57,7 @@ import org.jspecify.annotations.Nullable;
 public final class StandardCommit implements Change {
     private final Requirements requirements;
     private final List<MetadataUpdate> updates;
+    private final Set<UpdateKind> asked;
     private final RebaseConsent consent;
     private final boolean needsFile;
     private final Warehouse warehouse;
@@ -68,16 +69,17 @@ public final class StandardCommit implements Change {
     private final DefinitionsInUse inUse;
     private final NewFileTypes fileTypes;
     private final ReadableBranches readable;
-    private final KeySchemas keySchemas;
+
     private final Sender sender;
     private final EagerExpiry expiry;
     private final HiddenHistory hidden;
-    private final SparedSnapshot sparing;
-    private final ExpiryCleanUp cleanUp;
+    private final @Nullable RemovalGuards removals;
     private final @Nullable Validation validation;
 
     /** Those of its snapshots. Empty unless it does nothing but put snapshots on branches. */
     private final Set<WriteKind> kinds;
+
+    private final List<Addition> additions = new ArrayList<>(1);
 
     /** @param checks those that came with its only snapshot, which then take the place of consent to a rebase */
     public StandardCommit(
@@ -87,8 +89,9 @@ public final class StandardCommit implements Change {
             boolean needsFile,
             Sender sender,
             Snapshots snapshots) {
-        this.requirements = new Requirements(request.requirements());
-        this.updates = replacesTable(request.updates())
+        this.requirements = Requirements.of(request.requirements());
+        this.asked = UpdateKind.in(request.updates());
+        this.updates = asked.contains(UpdateKind.DEFINITION) && replacesTable(request.updates())
                 ? request.updates()
                 : ImpliedParents.fillIn(request.updates(), requirements);
         UpdateLimits.check(updates);
@@ -104,16 +107,19 @@ public final class StandardCommit implements Change {
                 () -> newFilesWithColumns().map(FileEntry::path),
                 () -> newFilesWithColumns().filter(FileEntry::isData).map(FileEntry::path));
         this.readable = new ReadableBranches(snapshots.manifests());
-        this.keySchemas = new KeySchemas(snapshots.manifests());
-        this.sparing = new SparedSnapshot(updates, sender.cleansUpBrokenChains(), snapshots.manifests());
+
         this.gained = new GainedCompactions(updates, branches, snapshots.manifests());
         this.statisticsExist = new Once<>(() -> {
-            warehouse.requireDataFiles(Updates.lastingStatisticsFiles(updates));
+            if (asked.contains(UpdateKind.STATISTICS)) {
+                warehouse.requireDataFiles(Updates.lastingStatisticsFiles(updates));
+            }
             return true;
         });
         boolean isTransient = sender.deletesCreate() && createsTable();
         this.expiry = new EagerExpiry(isTransient ? List.of() : updates, warehouse);
-        this.cleanUp = new ExpiryCleanUp(updates, sender, expiry, snapshots.manifests());
+        this.removals = asked.contains(UpdateKind.REMOVAL) || asked.isEmpty()
+                ? new RemovalGuards(updates, requirements, sender, expiry, hidden, snapshots.manifests())
+                : null;
         for (MetadataUpdate update : updates) {
             if (update instanceof MetadataUpdate.AddSnapshot add) {
                 SnapshotInfo snapshot = SnapshotInfo.of(add.snapshot());
@@ -134,6 +140,9 @@ public final class StandardCommit implements Change {
                     && Updates.refOf(ref).isBranch()) {
                 assignBranch(ref);
             }
+        }
+        for (SentSnapshot snapshot : sent.values()) {
+            additions.add(snapshot.additionTo(branches.get(snapshot.sent().id())));
         }
         this.validation = checks == null ? null : validationOf(checks, snapshots);
         this.kinds = onlyExtendsBranches() ? kindsOfSnapshots() : Set.of();
@@ -175,10 +184,7 @@ public final class StandardCommit implements Change {
 
     @Override
     public List<Addition> additions() {
-        return sent.values().stream()
-                .map(snapshot ->
-                        snapshot.additionTo(branches.get(snapshot.sent().id())))
-                .toList();
+        return additions;
     }
 
     @Override
@@ -189,20 +195,21 @@ public final class StandardCommit implements Change {
     @Override
     public @Nullable String tableUuid() {
         // A commit that creates its table asserts no UUID, but assigns one.
-        return updates.stream()
-                .filter(MetadataUpdate.AssignUUID.class::isInstance)
-                .map(update -> ((MetadataUpdate.AssignUUID) update).uuid())
-                .findFirst()
-                .orElse(requirements.tableUuid());
+        for (MetadataUpdate update : updates) {
+            if (update instanceof MetadataUpdate.AssignUUID assign) {
+                return assign.uuid();
+            }
+        }
+        return requirements.tableUuid();
     }
 
     @Override
     public void prepare(Draft likelyBase) {
         // A rebase needs its new parent too, which would otherwise be fetched under the table's lock.
-        Long head = overtakenBranches(likelyBase).stream()
-                .findAny()
-                .map(likelyBase::headOf)
-                .orElse(null);
+        Set<String> overtaken = overtakenBranches(likelyBase);
+        Long head = overtaken.isEmpty()
+                ? null
+                : likelyBase.headOf(overtaken.iterator().next());
         try {
             prepareFiles(likelyBase, head);
         } finally {
@@ -227,8 +234,9 @@ public final class StandardCommit implements Change {
             statisticsExist.get();
             inUse.prepare(likelyBase);
             fileTypes.read(likelyBase);
-            sparing.prepare(likelyBase);
-            cleanUp.prepare(likelyBase);
+            if (removals != null) {
+                removals.prepare(likelyBase);
+            }
             gained.read(likelyBase);
             hidden.requireSafeRefs(likelyBase);
         });
@@ -280,19 +288,21 @@ public final class StandardCommit implements Change {
     private void apply(Draft draft, Uploads uploads, @Nullable Supplier<Territory> own) {
         Set<String> overtaken = overtakenBranches(draft);
         // A commit that brings checks has read the table, however far they let it move.
-        if (validation == null && kinds.stream().allMatch(WriteKind::isAppend) && reach(draft) == Reach.ANYTHING) {
+        if (validation == null && onlyAppends() && reach(draft) == Reach.ANYTHING) {
             draft.markBlind();
         }
         gained.note(draft);
         Definition before = draft.isNew() ? null : draft.definition();
-        StalePlans.refuse(draft, updates, requirements, expiry);
+        if (asked.contains(UpdateKind.DEFINITION)) {
+            StalePlans.refuse(draft, updates, requirements);
+        }
         hidden.requireSafeRefs(draft);
         Set<Long> movedTo = inUse.movedTo(draft.refs());
-        List<MetadataUpdate> safe = keySchemas.spare(draft, sparing.safeUpdates(draft));
-        cleanUp.admit(draft, sparing);
-        StockUpserts.requireHistoryKept(draft, safe, expiry);
+        List<MetadataUpdate> safe = removals == null ? updates : removals.admit(draft);
         Updates applier = new Updates(draft, safe, warehouse);
-        hidden.requireInformedCleanUp(draft, expiry);
+        if (removals != null) {
+            removals.requireInformed(draft);
+        }
         Territory territory = own == null ? null : own.get();
         if (territory != null) {
             Updates.statisticsFiles(updates).forEach(territory::require);
@@ -329,12 +339,12 @@ public final class StandardCommit implements Change {
             }
         }
         applier.finish();
-        if (isOldExpiry() || sparing.sparesOne()) {
-            HeadTag.set(draft);
+        if (removals != null) {
+            removals.finish(draft);
         }
         inUse.require(draft, before, movedTo);
         readable.require(draft, before, updates);
-        fileTypes.require(draft, sent.values().stream().map(SentSnapshot::sent), before);
+        fileTypes.require(draft, Collections2.transform(sent.values(), SentSnapshot::sent), before);
         if (before != null && !before.equals(draft.definition())) {
             Encryption.requireKeysKept(before, draft, updates);
         }
@@ -347,17 +357,13 @@ public final class StandardCommit implements Change {
         }
     }
 
-    /** One that finds nothing to remove sends no updates, and still cleans up after any other that overlaps it. */
-    private boolean isOldExpiry() {
-        return sender.cleansUpByRefs()
-                && (updates.isEmpty() || updates.stream().anyMatch(StandardCommit::mayBeExpirys));
-    }
-
-    /** An expiry may remove only refs, but never main or the head tag. */
-    private static boolean mayBeExpirys(MetadataUpdate update) {
-        return update instanceof MetadataUpdate.RemoveSnapshots
-                || (update instanceof MetadataUpdate.RemoveSnapshotRef remove
-                        && !Set.of(SnapshotRef.MAIN_BRANCH, HeadTag.NAME).contains(remove.name()));
+    private boolean onlyAppends() {
+        for (WriteKind kind : kinds) {
+            if (!kind.isAppend()) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Checks the requirements, and returns the branches that have moved on and that the commit may be rebased onto. */
@@ -383,11 +389,12 @@ public final class StandardCommit implements Change {
     }
 
     private SnapshotInfo firstOn(String branch) {
-        return sent.values().stream()
-                .map(SentSnapshot::sent)
-                .filter(snapshot -> branch.equals(branches.get(snapshot.id())))
-                .findFirst()
-                .orElseThrow();
+        for (SentSnapshot snapshot : sent.values()) {
+            if (branch.equals(branches.get(snapshot.sent().id()))) {
+                return snapshot.sent();
+            }
+        }
+        throw new IllegalArgumentException("No snapshot goes on " + branch);
     }
 
     /** None if the commit would be refused under any setting. */
@@ -404,9 +411,11 @@ public final class StandardCommit implements Change {
     /** A snapshot that starts elsewhere than at the asserted head, or at none, may be meant to discard what lies between. */
     private boolean buildsOn(AssertRefSnapshotID assertion) {
         Long base = Requirements.expected(assertion);
-        return base == null
-                || validation != null
-                || sent.values().stream().anyMatch(it -> base.equals(it.sent().parentId()));
+        boolean builds = base == null || validation != null;
+        for (SentSnapshot snapshot : sent.values()) {
+            builds |= Objects.equals(base, snapshot.sent().parentId());
+        }
+        return builds;
     }
 
     /** A branch that is set to a new snapshot also takes that snapshot's new ancestors. */
@@ -440,21 +449,32 @@ public final class StandardCommit implements Change {
                 withStatistics.add(set.snapshotId());
             }
         }
-        return sent.values().stream()
-                .map(SentSnapshot::sent)
-                .map(snapshot -> WriteKind.of(snapshot, withStatistics.contains(snapshot.id())))
-                .collect(toSet());
+        Set<WriteKind> found = EnumSet.noneOf(WriteKind.class);
+        for (SentSnapshot snapshot : sent.values()) {
+            found.add(WriteKind.of(
+                    snapshot.sent(), withStatistics.contains(snapshot.sent().id())));
+        }
+        return found;
     }
 
     private boolean onlyExtendsBranches() {
-        return updates.stream().allMatch(update -> switch (update) {
+        for (MetadataUpdate update : updates) {
+            if (!extendsBranch(update)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private boolean extendsBranch(MetadataUpdate update) {
+        return switch (update) {
             case MetadataUpdate.AddSnapshot add ->
                 branches.containsKey(add.snapshot().snapshotId());
             case MetadataUpdate.SetSnapshotRef ref ->
                 Updates.refOf(ref).isBranch() && ref.name().equals(branches.get(ref.snapshotId()));
             case MetadataUpdate.SetStatistics _, MetadataUpdate.RemoveStatistics _ -> true;
             default -> false;
-        });
+        };
     }
 
     /** REPLACE TABLE asserts nothing about the old history, but always sets the schema, the spec and the sort order. */

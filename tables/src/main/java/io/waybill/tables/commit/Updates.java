@@ -44,11 +44,17 @@ public final class Updates {
         this.formatVersion =
                 draft.isNew() ? firstFormatVersion(updates) : draft.definition().formatVersion();
         this.cleanUp = closingCleanUp(updates);
-        Set<MetadataUpdate> later = Sets.newIdentityHashSet();
-        later.addAll(cleanUp);
-        List<MetadataUpdate> defining = updates.stream()
-                .filter(update -> !concernsSnapshots(update) && !later.contains(update))
-                .toList();
+        List<MetadataUpdate> defining = new ArrayList<>();
+        for (MetadataUpdate update : updates) {
+            if (UpdateKind.of(update) == UpdateKind.DEFINITION) {
+                defining.add(update);
+            }
+        }
+        if (!cleanUp.isEmpty()) {
+            Set<MetadataUpdate> later = Sets.newIdentityHashSet();
+            later.addAll(cleanUp);
+            defining.removeIf(later::contains);
+        }
         if (draft.isNew() || !defining.isEmpty()) {
             draft.define(Refusal.ifInvalid(() -> redefine(defining)), warehouse);
         }
@@ -86,12 +92,15 @@ public final class Updates {
 
     /** Removes snapshots in one pass, since a client sends each as an update of its own. */
     void finish() {
-        draft.refs().forEach((name, ref) -> {
-            if (removed.contains(ref.snapshotId())) {
-                throw Refusal.conflict("Cannot remove snapshot " + ref.snapshotId() + ": " + name + " points to it");
-            }
-        });
-        draft.removeSnapshots(removed);
+        if (!removed.isEmpty()) {
+            draft.refs().forEach((name, ref) -> {
+                if (removed.contains(ref.snapshotId())) {
+                    throw Refusal.conflict(
+                            "Cannot remove snapshot " + ref.snapshotId() + ": " + name + " points to it");
+                }
+            });
+            draft.removeSnapshots(removed);
+        }
         if (!cleanUp.isEmpty()) {
             draft.define(
                     Refusal.ifInvalid(
@@ -210,16 +219,5 @@ public final class Updates {
             }
         }
         return 2;
-    }
-
-    private static boolean concernsSnapshots(MetadataUpdate update) {
-        return update instanceof MetadataUpdate.AddSnapshot
-                || update instanceof MetadataUpdate.RemoveSnapshots
-                || update instanceof MetadataUpdate.SetSnapshotRef
-                || update instanceof MetadataUpdate.RemoveSnapshotRef
-                || update instanceof MetadataUpdate.SetStatistics
-                || update instanceof MetadataUpdate.RemoveStatistics
-                || update instanceof MetadataUpdate.SetPartitionStatistics
-                || update instanceof MetadataUpdate.RemovePartitionStatistics;
     }
 }

@@ -33,7 +33,12 @@ public final class Territory {
     }
 
     public boolean contains(String location) {
-        return directories.stream().anyMatch(directory -> Locations.isUnder(directory, location));
+        for (String directory : directories) {
+            if (Locations.isUnder(directory, location)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /**

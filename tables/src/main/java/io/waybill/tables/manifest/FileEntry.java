@@ -215,6 +215,15 @@ public final class FileEntry {
         return manifest.isData();
     }
 
+    public static boolean areData(List<FileEntry> files) {
+        for (FileEntry file : files) {
+            if (!file.isData()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     /** The data file whose rows it deletes, if it is a deletion vector. */
     public @Nullable String vectorTarget() {
         return isVector ? referencedFile : null;

@@ -51,22 +51,23 @@ public final class Originals {
     }
 
     public List<Lineage> tables() {
-        return Lists.transform(all, Original::table);
+        return all.isEmpty() ? List.of() : Lists.transform(all, Original::table);
     }
 
     /** Whether a snapshot may have landed in one of them before the registered file was written. */
     public boolean had(long snapshotId) {
-        return all.stream().anyMatch(original -> {
-            Lineage.Landed landed = original.table.landed(snapshotId);
-            if (landed == null) {
-                return false;
-            }
-            long number = landed.receipt().sequenceNumber();
-            // Format version 1 has no numbers to go by.
-            return number == 0
-                    ? !landed.retained() || copy.landed(snapshotId) != null
-                    : number <= original.lastSequenceNumber;
-        });
+        return !all.isEmpty()
+                && all.stream().anyMatch(original -> {
+                    Lineage.Landed landed = original.table.landed(snapshotId);
+                    if (landed == null) {
+                        return false;
+                    }
+                    long number = landed.receipt().sequenceNumber();
+                    // Format version 1 has no numbers to go by.
+                    return number == 0
+                            ? !landed.retained() || copy.landed(snapshotId) != null
+                            : number <= original.lastSequenceNumber;
+                });
     }
 
     /** The history behind the hole with which a snapshot's own was registered, newest first. */

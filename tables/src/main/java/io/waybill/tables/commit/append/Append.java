@@ -107,14 +107,15 @@ public final class Append implements Change {
     @Override
     public Stream<String> knownFiles() {
         List<String> read = all;
-        return read == null ? request.paths() : read.stream();
+        return (read == null ? request.paths() : read).stream();
     }
 
     private Addition.Files declaredFiles() {
         // A refusal under the table's lock need not read the manifests again.
         List<String> read = all != null
                 ? all
-                : filesOf(request.paths(), request.manifests(), manifests).added();
+                : filesOf(request.paths().stream(), request.manifests(), manifests)
+                        .added();
         all = read;
         return new Addition.Files(
                 read, Set.of(), new Once<>(() -> manifests.warehouse().firstWrittenAt(read)));

@@ -8,12 +8,12 @@ import io.waybill.tables.commit.Requirements;
 import io.waybill.tables.commit.Snapshots;
 import io.waybill.tables.commit.runs.WriterSequence;
 import io.waybill.tables.state.SnapshotInfo;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.UpdateRequirementParser;
 import org.apache.iceberg.util.JsonUtil;
@@ -50,8 +50,9 @@ record AppendRequest(
     static AppendRequest parse(JsonNode body) {
         checkArgument(body.isObject(), "An append must be a JSON object");
         // A misspelt field would silently drop files or a safeguard.
-        body.fieldNames()
-                .forEachRemaining(field -> checkArgument(FIELDS.contains(field), "An append has no field %s", field));
+        for (var field : body.properties()) {
+            checkArgument(FIELDS.contains(field.getKey()), "An append has no field %s", field.getKey());
+        }
         checkArgument(!"".equals(body.path("branch").textValue()), "A branch's name cannot be empty");
         Map<String, String> summary =
                 new LinkedHashMap<>(requireNonNullElse(JsonUtil.getStringMapOrNull("summary", body), Map.of()));
@@ -65,26 +66,29 @@ record AppendRequest(
                 SnapshotInfo.idOrNull(JsonUtil.getLongOrNull("base-snapshot-id", body)),
                 SnapshotInfo.idOrNull(JsonUtil.getLongOrNull("snapshot-id", body)),
                 JsonUtil.getIntOrNull("schema-id", body),
-                new Requirements(objects("requirements", body).stream()
-                        .map(UpdateRequirementParser::fromJson)
-                        .toList()),
-                objects("data-files", body),
+                Requirements.of(objects("requirements", body, UpdateRequirementParser::fromJson)),
+                objects("data-files", body, file -> file),
                 body.hasNonNull("manifests") ? JsonUtil.getStringList("manifests", body) : List.of(),
                 summary);
     }
 
-    Stream<String> paths() {
-        return dataFiles.stream().map(file -> file.path("file-path").asText());
+    List<String> paths() {
+        List<String> paths = new ArrayList<>(dataFiles.size());
+        for (JsonNode file : dataFiles) {
+            paths.add(file.path("file-path").asText());
+        }
+        return paths;
     }
 
     /** Stands for the files that it names. */
     long source() {
-
-        return Snapshots.sourceOf(
-                Stream.concat(paths(), manifests.stream()).sorted().collect(Collectors.joining("\n")));
+        List<String> names = paths();
+        names.addAll(manifests);
+        Collections.sort(names);
+        return Snapshots.sourceOf(String.join("\n", names));
     }
 
-    private static List<JsonNode> objects(String field, JsonNode body) {
-        return body.hasNonNull(field) ? JsonUtil.getObjectList(field, body, node -> node) : List.of();
+    private static <T> List<T> objects(String field, JsonNode body, JsonUtil.FromJson<T> parser) {
+        return body.hasNonNull(field) ? JsonUtil.getObjectList(field, body, parser) : List.of();
     }
 }

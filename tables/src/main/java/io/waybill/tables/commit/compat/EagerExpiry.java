@@ -49,11 +49,13 @@ public final class EagerExpiry {
                 sent.put(add.snapshot().snapshotId(), SnapshotInfo.of(add.snapshot()));
             }
         }
-        this.expiringBases = sent.values().stream()
-                .map(SnapshotInfo::parentId)
-                .filter(id -> expiring.contains(id) && !sent.containsKey(id))
-                .distinct()
-                .toList();
+        this.expiringBases = sent.isEmpty()
+                ? List.of()
+                : sent.values().stream()
+                        .map(SnapshotInfo::parentId)
+                        .filter(id -> expiring.contains(id) && !sent.containsKey(id))
+                        .distinct()
+                        .toList();
     }
 
     /** Whether the request removes a snapshot, and its manifest list has been deleted already. */
@@ -72,7 +74,7 @@ public final class EagerExpiry {
 
     /** Whether it has taken one of the request's snapshots, or the parent of one. */
     public boolean hasStruck(Lineage table) {
-        return hasTakenAStep.get() || hasTakenABase(table);
+        return !sent.isEmpty() && (hasTakenAStep.get() || hasTakenABase(table));
     }
 
     /**

@@ -4,7 +4,6 @@ import com.google.common.collect.Sets;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.commit.Once;
 import io.waybill.tables.commit.fileguard.DoomedFiles;
-import io.waybill.tables.manifest.Manifests;
 import io.waybill.tables.state.Draft;
 import io.waybill.tables.state.Entry;
 import io.waybill.tables.state.ExpiredEntries;
@@ -75,13 +74,13 @@ public final class ExpiryCleanUp {
         }
     }
 
-    public ExpiryCleanUp(List<MetadataUpdate> updates, Sender sender, EagerExpiry eager, Manifests manifests) {
+    ExpiryCleanUp(List<MetadataUpdate> updates, Sender sender, EagerExpiry eager, LiveRemovals removals) {
         this.expiring = sender.cleansUpByComparison() || sender.seesAllHistory()
                 ? SparedSnapshot.expiredAloneBy(updates)
                 : Set.of();
         this.sender = sender;
         this.eager = eager;
-        this.removals = new LiveRemovals(manifests);
+        this.removals = removals;
     }
 
     public void prepare(Draft table) {

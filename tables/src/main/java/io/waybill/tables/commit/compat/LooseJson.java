@@ -14,7 +14,9 @@ public final class LooseJson {
     /** A commit to one table or view. */
     public static JsonNode commit(JsonNode request) {
         for (JsonNode update : request.path("updates")) {
-            schema(update.path("schema"));
+            if (update.has("schema")) {
+                schema(update.get("schema"));
+            }
             spec(update.path("spec"));
             order(update.path("sort-order"));
         }

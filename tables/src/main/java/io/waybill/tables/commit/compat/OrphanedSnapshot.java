@@ -209,7 +209,8 @@ public final class OrphanedSnapshot {
                         declared.stream(), Delta.except(lost, Delta.identities(declared)).stream())
                 .toList();
 
-        Delta.requireEachListedOnce(snapshot, sentList);
+        ListClaims claims = new ListClaims(withAllRowIds(), sentList, baseList, _ -> created);
+        claims.requireEachListedOnce();
         doubled = findDoubled(added, after, carried);
         // A list that came from another catalog may overstate a manifest, and its descendants then do so too.
         long replaced = base.list != null
@@ -222,7 +223,7 @@ public final class OrphanedSnapshot {
         }
         Delta.requireNoneBorrowed(snapshot, created);
         DeletionVectors.requireOneForEachFile(added, entries, () -> carried, manifests);
-        ListClaims claims = new ListClaims(withAllRowIds(), sentList, baseList, created);
+
         if (!(claims.hold() || canBePutRight(claims.list(), baseList, created))
                 || created.stream().anyMatch(it -> it.manifest().sequenceNumber() > snapshot.sequenceNumber())
                 || Delta.renumbers(snapshot, before, kept)
@@ -344,7 +345,7 @@ public final class OrphanedSnapshot {
     /** Whether true counts and ranges are all that its list lacks. */
     private boolean canBePutRight(List<Manifest> measured, List<Manifest> baseList, List<Contents> created) {
         return measured.stream().allMatch(Manifest::hasCounts)
-                && new ListClaims(withAllRowIds(), measured, baseList, created).hold();
+                && new ListClaims(withAllRowIds(), measured, baseList, _ -> created).hold();
     }
 
     /** The catalog's own count stands in for the base's list. A summary's totals carry on any earlier writer's mistake. */

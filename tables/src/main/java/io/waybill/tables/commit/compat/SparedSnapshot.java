@@ -3,7 +3,6 @@ package io.waybill.tables.commit.compat;
 import com.google.common.collect.Sets;
 import io.waybill.tables.commit.delta.Delta;
 import io.waybill.tables.commit.fileguard.FileGuard;
-import io.waybill.tables.manifest.Manifests;
 import io.waybill.tables.state.Draft;
 import io.waybill.tables.state.Entry;
 import io.waybill.tables.state.HistoryList;
@@ -38,9 +37,9 @@ public final class SparedSnapshot {
     private @Nullable Long spared;
 
     /** @param cleansUp whether the sender is that library */
-    public SparedSnapshot(List<MetadataUpdate> updates, boolean cleansUp, Manifests manifests) {
+    SparedSnapshot(List<MetadataUpdate> updates, boolean cleansUp, LiveRemovals removals) {
         this.updates = updates;
-        this.removals = new LiveRemovals(manifests);
+        this.removals = removals;
         this.expiring = cleansUp ? expiredAloneBy(updates) : Set.of();
     }
 

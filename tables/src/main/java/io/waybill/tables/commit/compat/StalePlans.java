@@ -23,13 +23,11 @@ public final class StalePlans {
     }
 
     /** @param draft before any update is applied */
-    public static void refuse(
-            Draft draft, List<MetadataUpdate> updates, Requirements requirements, EagerExpiry expiry) {
+    public static void refuse(Draft draft, List<MetadataUpdate> updates, Requirements requirements) {
         if (!draft.isNew()) {
             StalePlans plans = new StalePlans(draft, updates, requirements);
             plans.requireFreshColumnIds();
             plans.requireNothingChosenRemoved();
-            DroppedBranches.guard(draft, updates, requirements, expiry);
         }
     }
 

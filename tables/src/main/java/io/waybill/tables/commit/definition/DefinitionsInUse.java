@@ -38,6 +38,7 @@ import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SnapshotRef;
+import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.types.Type;
 import org.jspecify.annotations.Nullable;
 
@@ -68,17 +69,22 @@ public final class DefinitionsInUse {
 
     /** Notes a snapshot that uses an earlier schema or spec. A clean-up that is on its way cannot know of it. */
     public static void note(Draft draft, SnapshotInfo snapshot, List<Manifest> list) {
-        byte[] user = new Packer().fixed(snapshot.id()).pack();
+        TableMetadata table = draft.definition().metadata();
         Integer schemaId = snapshot.schemaId();
-        if (schemaId != null && schemaId != draft.definition().metadata().currentSchemaId()) {
-            draft.lineage().rows().putNote(key(draft, SCHEMA, schemaId), user);
+        if (schemaId != null && schemaId != table.currentSchemaId()) {
+            noteUser(draft, SCHEMA, schemaId, snapshot);
         }
-        list.stream()
-                .filter(it -> it.snapshotId() == snapshot.id())
-                .map(Manifest::partitionSpecId)
-                .filter(id -> id != draft.definition().metadata().defaultSpecId())
-                .distinct()
-                .forEach(id -> draft.lineage().rows().putNote(key(draft, SPEC, id), user));
+        for (Manifest manifest : list) {
+            if (manifest.partitionSpecId() != table.defaultSpecId() && manifest.snapshotId() == snapshot.id()) {
+                noteUser(draft, SPEC, manifest.partitionSpecId(), snapshot);
+            }
+        }
+    }
+
+    private static void noteUser(Draft draft, char kind, int id, SnapshotInfo user) {
+        draft.lineage()
+                .rows()
+                .putNote(key(draft, kind, id), new Packer().fixed(user.id()).pack());
     }
 
     /** Reads the manifest lists that {@link #require} is likely to need, before the table is locked. */
@@ -86,13 +92,12 @@ public final class DefinitionsInUse {
         if (base.isNew()) {
             return;
         }
-        boolean retypes = updates.stream()
-                .anyMatch(it -> it instanceof MetadataUpdate.AddSchema add
-                        && !retyped(
-                                        base.definition(),
-                                        base.definition().metadata().schema(),
-                                        add.schema())
-                                .isEmpty());
+        boolean retypes = false;
+        for (MetadataUpdate update : updates) {
+            retypes |= update instanceof MetadataUpdate.AddSchema add
+                    && !retyped(base.definition(), base.definition().metadata().schema(), add.schema())
+                            .isEmpty();
+        }
         Set<Long> wanted = movedTo(base.refs());
         if (retypes || !removedSpecs.isEmpty()) {
             wanted.addAll(witnesses(base));
@@ -141,7 +146,9 @@ public final class DefinitionsInUse {
                 }
             });
         }
-        Sets.union(movedTo, added).forEach(id -> requireSpecs(draft, id));
+        for (long id : movedTo.isEmpty() ? added : Sets.union(movedTo, added)) {
+            requireSpecs(draft, id);
+        }
     }
 
     /** The catalog's own tags only keep files. They hold up no change, and so vouch for no snapshot. */
@@ -250,11 +257,20 @@ public final class DefinitionsInUse {
         }
         Set<Integer> specs = specsBySnapshot.get(receipt);
         if (specs == null) {
-            specs = Reservation.apart(() ->
-                    Refusal.orNone(() -> Listed.manifestsOf(manifests.parents().get(table, snapshotId))).stream()
-                            .map(Manifest::partitionSpecId)
-                            .collect(toSet()));
+            List<Manifest> list = manifests.parents().listAtHand(receipt);
+            specs = list != null
+                    ? specsIn(list)
+                    : Reservation.apart(() -> specsIn(Refusal.orNone(
+                            () -> Listed.manifestsOf(manifests.parents().get(table, snapshotId)))));
             specsBySnapshot.put(receipt, specs);
+        }
+        return specs;
+    }
+
+    private static Set<Integer> specsIn(List<Manifest> list) {
+        Set<Integer> specs = new HashSet<>();
+        for (Manifest manifest : list) {
+            specs.add(manifest.partitionSpecId());
         }
         return specs;
     }

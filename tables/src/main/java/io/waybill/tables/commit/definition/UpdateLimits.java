@@ -20,6 +20,9 @@ public final class UpdateLimits {
 
     /** Refuses a commit whose cost would grow faster than its size. */
     public static void check(List<MetadataUpdate> updates) {
+        if (updates.size() <= Math.min(MAX_COSTLY_UPDATES, MAX_PARENTS)) {
+            return;
+        }
         if (updates.stream().filter(UpdateLimits::isCostly).count() > MAX_COSTLY_UPDATES) {
             throw new Refusal(
                     Problem.TOO_LARGE,

@@ -6,10 +6,10 @@ import io.waybill.tables.Refusal;
 import io.waybill.tables.manifest.FileEntry;
 import io.waybill.tables.manifest.Manifest;
 import io.waybill.tables.manifest.Manifests;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Supplier;
 
 /** A snapshot has at most one deletion vector for a data file. With two, Iceberg's library cannot plan a scan. */
@@ -46,6 +46,9 @@ public final class DeletionVectors {
 
     /** A vector's row count is the number of its positions. The old one cannot be kept beside the new. */
     static void requireNoneShrinks(List<FileEntry> added, List<FileEntry> removed) {
+        if (removed.isEmpty()) {
+            return;
+        }
         Map<String, Long> positions = new HashMap<>();
         Delta.filter(removed, FileEntry::isVector).forEach(old -> positions.put(old.vectorTarget(), old.recordCount()));
         for (FileEntry vector : Delta.filter(added, FileEntry::isVector)) {
@@ -58,10 +61,12 @@ public final class DeletionVectors {
     }
 
     private static List<String> targets(List<FileEntry> files) {
-        return files.stream()
-                .filter(FileEntry::isLive)
-                .map(FileEntry::vectorTarget)
-                .filter(Objects::nonNull)
-                .toList();
+        List<String> targets = new ArrayList<>();
+        for (FileEntry file : files) {
+            if (file.isLive() && file.vectorTarget() != null) {
+                targets.add(file.vectorTarget());
+            }
+        }
+        return targets;
     }
 }

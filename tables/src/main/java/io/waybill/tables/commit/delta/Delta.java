@@ -3,6 +3,7 @@ package io.waybill.tables.commit.delta;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.SetMultimap;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.commit.compat.Sender;
@@ -18,13 +19,14 @@ import io.waybill.tables.manifest.WrittenSchema;
 import io.waybill.tables.state.Definition;
 import io.waybill.tables.state.KnownDirectories;
 import io.waybill.tables.state.SnapshotInfo;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.PartitionSpec;
@@ -74,22 +76,26 @@ public record Delta(
             SentFiles sent,
             Manifests manifests) {
         Warehouse warehouse = manifests.warehouse();
-        List<Manifest> dropped = without(parentList, sentList);
-        List<Manifest> carried = without(parentList, dropped);
-        List<Contents> created = sent.read(without(sentList, parentList));
-        ListClaims claims = new ListClaims(snapshot, sentList, parentList, created);
+        ListClaims claims = new ListClaims(snapshot, sentList, parentList, sent::read);
         List<Manifest> list = claims.list();
-        List<FileEntry> entries = created.stream()
-                .flatMap(manifest -> manifest.entries().stream())
-                .toList();
+        List<Manifest> dropped = claims.dropped();
+        List<Contents> created = claims.created();
+        Supplier<List<Manifest>> carried = () -> without(parentList, dropped);
+        List<FileEntry> entries = new ArrayList<>();
+        boolean exact = true;
+        boolean mustBeCopied = false;
+        for (Contents own : created) {
+            entries.addAll(own.entries());
+            exact &= own.manifest().snapshotId() == snapshot.id();
+            mustBeCopied |= own.isTransient() || WrittenSchema.lacksIds(own.file());
+        }
         List<FileEntry> added = filter(entries, entry -> entry.wasAddedBy(snapshot.id()));
-        List<FileEntry> removed = filter(entries, entry -> entry.wasDeletedBy(snapshot.id()));
-
-        boolean exact =
-                created.stream().allMatch(manifest -> manifest.manifest().snapshotId() == snapshot.id())
-                        && liveFiles(list) == liveFiles(parentList) + added.size() - removed.size();
+        List<FileEntry> removed = added.size() == entries.size()
+                ? List.of()
+                : filter(entries, entry -> entry.wasDeletedBy(snapshot.id()));
+        exact &= liveFiles(list) == liveFiles(parentList) + added.size() - removed.size();
         boolean staleFiles = false;
-        if (!exact || added.size() < entries.size() || dropped.stream().anyMatch(Manifest::hasLiveFiles)) {
+        if (!exact || added.size() < entries.size() || Iterables.any(dropped, Manifest::hasLiveFiles)) {
             // Counts cannot show that rewritten manifests hold the right files, so compare file by file.
             List<FileEntry> before = warehouse.parallel().map(dropped, manifests::entries).stream()
                     .flatMap(List::stream)
@@ -112,15 +118,16 @@ public record Delta(
                 added = gained;
                 removed = lost;
             }
-            LiveOnce.require(snapshot.id(), before, entries, carried, manifests);
+            LiveOnce.require(snapshot.id(), before, entries, carried.get(), manifests);
         }
-        requireConsistent(snapshot, list, added, removed);
+        requireConsistent(snapshot, added, removed);
+        claims.requireEachListedOnce();
         // One that begins a history may count the files of another.
         if (!isFirst && snapshot.parentId() != null) {
             requireRemovalsMade(snapshot, overcounts, entries, added, removed);
         }
         requireNoneBorrowed(snapshot, created);
-        DeletionVectors.requireOneForEachFile(added, entries, () -> carried, manifests);
+        DeletionVectors.requireOneForEachFile(added, entries, carried, manifests);
         DeletionVectors.requireNoneShrinks(added, removed);
         if (snapshot.is(DataOperations.REPLACE)) {
             requireNoneOutgrowsItsDeletes(snapshot, added, removed, parentList, manifests);
@@ -131,10 +138,14 @@ public record Delta(
                 manifests);
         // A snapshot that is not exact cannot be written again, and so keeps its sizes.
         Map<String, Long> sizes = new HashMap<>();
-        filter(exact ? added : List.of(), file -> file.statedSize() != null)
-                .forEach(file -> sizes.put(file.path(), file.statedSize()));
-        FileCheck check =
-                warehouse.checkDataFiles(added.stream().map(FileEntry::path).toList(), sizes);
+        List<String> paths = new ArrayList<>(added.size());
+        for (FileEntry file : added) {
+            paths.add(file.path());
+            if (exact && file.statedSize() != null) {
+                sizes.put(file.path(), file.statedSize());
+            }
+        }
+        FileCheck check = warehouse.checkDataFiles(paths, sizes);
         return new Delta(
                 snapshot,
                 parentList,
@@ -142,11 +153,9 @@ public record Delta(
                 created,
                 dropped,
                 added,
-                except(removed, identities(needed.files())),
+                needed.files().isEmpty() ? removed : except(removed, identities(needed.files())),
                 exact,
-                !claims.hold()
-                        || !needed.files().isEmpty()
-                        || created.stream().anyMatch(it -> it.isTransient() || WrittenSchema.lacksIds(it.file())),
+                !claims.hold() || !needed.files().isEmpty() || mustBeCopied,
                 staleFiles,
                 needed,
                 check);
@@ -241,6 +250,9 @@ public record Delta(
      * file stays marked as added, an incremental read finds it twice.
      */
     public List<Contents> mislabelled() {
+        if (onlyAdds()) {
+            return List.of();
+        }
         Set<String> gone = identities(removed);
         Predicate<FileEntry> claimsAChange = keptAsAdded().or(file -> !file.isLive() && gone.contains(file.identity()));
         return created.stream()
@@ -250,9 +262,19 @@ public record Delta(
                 .toList();
     }
 
+    /** Whether each entry of its new manifests adds a file, as in most appends. */
+    public boolean onlyAdds() {
+        int entries = 0;
+        for (Contents own : created) {
+            entries += own.entries().size();
+        }
+        return exact && added.size() == entries;
+    }
+
     /** For a manifest that lands as its writer made it, since it cannot be copied. */
     public void requireNoKeptFileAdded(Contents own) {
-        if (own.manifest().snapshotId() == snapshot.id()
+        if (!onlyAdds()
+                && own.manifest().snapshotId() == snapshot.id()
                 && own.entries().stream().anyMatch(file -> file.snapshotId() != snapshot.id())) {
             own.entries().stream().filter(keptAsAdded()).findFirst().ifPresent(file -> {
                 throw Refusal.badRequest(
@@ -351,20 +373,30 @@ public record Delta(
     }
 
     public static Set<String> identities(List<FileEntry> files) {
-        return files.stream().map(FileEntry::identity).collect(Collectors.toSet());
+        Set<String> identities = HashSet.newHashSet(files.size());
+        for (FileEntry file : files) {
+            identities.add(file.identity());
+        }
+        return identities;
     }
 
     /** The manifests of one list that another does not name. */
     public static List<Manifest> without(List<Manifest> list, List<Manifest> others) {
         Set<String> paths = paths(others);
-        return list.stream()
-                .filter(manifest -> !paths.contains(manifest.path()))
-                .toList();
+        List<Manifest> rest = new ArrayList<>();
+        for (Manifest manifest : list) {
+            if (!paths.contains(manifest.path())) {
+                rest.add(manifest);
+            }
+        }
+        return rest;
     }
 
     public static Set<String> paths(List<Manifest> list) {
         Set<String> paths = HashSet.newHashSet(list.size());
-        list.forEach(manifest -> paths.add(manifest.path()));
+        for (Manifest manifest : list) {
+            paths.add(manifest.path());
+        }
         return paths;
     }
 
@@ -373,9 +405,8 @@ public record Delta(
                 + requireNonNullElse(snapshot.count(SnapshotSummary.REMOVED_DELETE_FILES_PROP), 0L);
     }
 
-    private static void requireConsistent(
-            SnapshotInfo snapshot, List<Manifest> list, List<FileEntry> added, List<FileEntry> removed) {
-        if (snapshot.is(DataOperations.APPEND)) {
+    private static void requireConsistent(SnapshotInfo snapshot, List<FileEntry> added, List<FileEntry> removed) {
+        if (snapshot.is(DataOperations.APPEND) && !removed.isEmpty()) {
             removed.stream().filter(FileEntry::isData).findFirst().ifPresent(file -> {
                 throw StaleLists.loses(snapshot, file);
             });
@@ -384,30 +415,29 @@ public record Delta(
             throw Refusal.badRequest(
                     "Snapshot " + snapshot.id() + " claims to add data files, but its manifests add none");
         }
-        requireEachListedOnce(snapshot, list);
-    }
-
-    public static void requireEachListedOnce(SnapshotInfo snapshot, List<Manifest> list) {
-        if (paths(list).size() < list.size()) {
-            throw Refusal.cannotTell("Snapshot " + snapshot.id() + " lists a manifest twice");
-        }
     }
 
     /** The catalog deletes its own files with the snapshots that it wrote them for, so only a parent may hand them on. */
     public static void requireNoneBorrowed(SnapshotInfo snapshot, List<Contents> created) {
-        Stream.concat(
-                        Stream.of(snapshot.manifestList()),
-                        created.stream().map(it -> it.manifest().path()))
-                .filter(Manifests::isCatalogs)
-                .findFirst()
-                .ifPresent(file -> {
-                    throw Refusal.conflict("Snapshot %d names %s, which the catalog wrote for another snapshot"
-                            .formatted(snapshot.id(), file));
-                });
+        requireNotCatalogs(snapshot, snapshot.manifestList());
+        for (Contents own : created) {
+            requireNotCatalogs(snapshot, own.manifest().path());
+        }
+    }
+
+    private static void requireNotCatalogs(SnapshotInfo snapshot, String file) {
+        if (Manifests.isCatalogs(file)) {
+            throw Refusal.conflict("Snapshot %d names %s, which the catalog wrote for another snapshot"
+                    .formatted(snapshot.id(), file));
+        }
     }
 
     public static long liveFiles(List<Manifest> list) {
-        return list.stream().mapToLong(Manifest::liveFiles).sum();
+        long files = 0;
+        for (Manifest manifest : list) {
+            files += manifest.liveFiles();
+        }
+        return files;
     }
 
     public static List<FileEntry> except(List<FileEntry> files, Set<String> identities) {
@@ -415,6 +445,12 @@ public record Delta(
     }
 
     public static List<FileEntry> filter(List<FileEntry> files, Predicate<FileEntry> test) {
-        return files.stream().filter(test).toList();
+        List<FileEntry> passed = new ArrayList<>();
+        for (FileEntry file : files) {
+            if (test.test(file)) {
+                passed.add(file);
+            }
+        }
+        return passed;
     }
 }

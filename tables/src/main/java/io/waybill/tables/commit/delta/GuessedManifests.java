@@ -7,10 +7,10 @@ import io.waybill.tables.manifest.AvroFile;
 import io.waybill.tables.manifest.Manifests;
 import io.waybill.tables.state.Draft;
 import io.waybill.tables.state.SnapshotInfo;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.LongStream;
 import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.SnapshotSummary;
 
@@ -72,8 +72,10 @@ final class GuessedManifests {
         long replaced = requireNonNullElse(snapshot.count(SnapshotSummary.REPLACED_MANIFESTS_COUNT), 0L);
         // An append that merges manifests lists the result, and not the one that it wrote first.
         int first = replaced > 0 && snapshot.is(DataOperations.APPEND) ? 1 : 0;
-        return LongStream.range(first, first + Math.clamp(created, 0, MAX_GUESSES))
-                .mapToObj(number -> name.manifestPrefix() + number + ".avro")
-                .toList();
+        List<String> names = new ArrayList<>();
+        for (int i = 0; i < Math.min(created, MAX_GUESSES); i++) {
+            names.add(name.manifestPrefix() + (first + i) + ".avro");
+        }
+        return names;
     }
 }

@@ -6,35 +6,74 @@ import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import com.google.common.math.LongMath;
+import io.waybill.tables.Refusal;
 import io.waybill.tables.commit.delta.SentFiles.Contents;
 import io.waybill.tables.manifest.FileEntry;
 import io.waybill.tables.manifest.Manifest;
 import io.waybill.tables.state.SnapshotInfo;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
 
 /** Compares what a writer's list says of each manifest with the parent's list, or with the manifest itself. */
 public final class ListClaims {
     private final SnapshotInfo snapshot;
-    private final List<Manifest> list = new ArrayList<>();
+    private final List<Manifest> list;
+    private final Set<String> paths;
+    private final List<Contents> created;
+    private final List<Manifest> dropped = new ArrayList<>();
     private final RangeSet<Long> rowIds = TreeRangeSet.create();
     private boolean hold = true;
 
-    public ListClaims(SnapshotInfo snapshot, List<Manifest> sent, List<Manifest> parentList, List<Contents> created) {
+    /** @param reader reads the manifests that the parent lacks */
+    public ListClaims(
+            SnapshotInfo snapshot,
+            List<Manifest> sent,
+            List<Manifest> parentList,
+            Function<List<Manifest>, List<Contents>> reader) {
         this.snapshot = snapshot;
+        this.list = new ArrayList<>(sent.size());
         Map<String, Manifest> parents = HashMap.newHashMap(parentList.size());
-        parentList.forEach(manifest -> parents.put(manifest.path(), manifest));
-        Map<String, Contents> own = HashMap.newHashMap(created.size());
-        created.forEach(it -> own.put(it.manifest().path(), it));
+        for (Manifest manifest : parentList) {
+            parents.put(manifest.path(), manifest);
+        }
+        this.paths = Delta.paths(sent);
+        for (Manifest manifest : parentList) {
+            if (!paths.contains(manifest.path())) {
+                dropped.add(manifest);
+            }
+        }
+        List<Manifest> unknown = new ArrayList<>();
+        for (Manifest claimed : sent) {
+            if (!parents.containsKey(claimed.path())) {
+                unknown.add(claimed);
+            }
+        }
+        this.created = reader.apply(unknown);
+        Iterator<Contents> own = created.iterator();
         for (Manifest claimed : sent) {
             Manifest carried = parents.get(claimed.path());
-            list.add(
-                    carried != null
-                            ? compare(claimed, carried)
-                            : compare(claimed, Objects.requireNonNull(own.get(claimed.path()))));
+            list.add(carried != null ? compare(claimed, carried) : compare(claimed, own.next()));
+        }
+    }
+
+    /** The manifests that the parent lacks, with their entries. */
+    public List<Contents> created() {
+        return created;
+    }
+
+    /** The parent's manifests that the writer's list lacks. */
+    public List<Manifest> dropped() {
+        return dropped;
+    }
+
+    public void requireEachListedOnce() {
+        if (paths.size() < list.size()) {
+            throw Refusal.cannotTell("Snapshot " + snapshot.id() + " lists a manifest twice");
         }
     }
 
@@ -66,12 +105,11 @@ public final class ListClaims {
         hold &= claimed.agreesWith(own.manifest());
         if (claimed.snapshotId() == snapshot.id()) {
             hold &= claimed.sequenceNumber() == snapshot.sequenceNumber();
-            claimRowIds(
-                    claimed,
-                    own.entries().stream()
-                            .filter(file -> file.isLive() && !file.hasRowId())
-                            .mapToLong(FileEntry::recordCount)
-                            .reduce(0, LongMath::saturatedAdd));
+            long rows = 0;
+            for (FileEntry file : own.entries()) {
+                rows = LongMath.saturatedAdd(rows, file.isLive() && !file.hasRowId() ? file.recordCount() : 0);
+            }
+            claimRowIds(claimed, rows);
         }
         return own.manifest();
     }

@@ -74,7 +74,9 @@ public final class SentFiles {
                     manifest.measured(entries, file.stored().length()),
                     file,
                     entries,
-                    areTransient || SPARK_IMPORT.matcher(manifest.path()).find());
+                    areTransient
+                            || (manifest.path().contains("/stage-")
+                                    && SPARK_IMPORT.matcher(manifest.path()).find()));
             read.put(manifest, contents);
         }
         return contents;

@@ -2,9 +2,9 @@ package io.waybill.tables.commit.delta;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
-import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.SetMultimap;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.commit.Addition;
@@ -38,6 +38,7 @@ import io.waybill.tables.state.KnownDirectories;
 import io.waybill.tables.state.Lineage;
 import io.waybill.tables.state.SnapshotInfo;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -55,6 +56,7 @@ public final class SentSnapshot {
     private final SnapshotInfo sent;
     private final @Nullable SentSnapshot previous;
     private final EagerExpiry expiry;
+    private final long source;
     private final boolean overcounts;
     private final Snapshots snapshots;
     private final Manifests manifests;
@@ -111,6 +113,7 @@ public final class SentSnapshot {
             previous.hasChild = true;
         }
         this.expiry = expiry;
+        this.source = Snapshots.sourceOf(sent.manifestList());
         this.overcounts = overcounts;
         this.snapshots = snapshots;
         this.manifests = snapshots.manifests();
@@ -127,7 +130,7 @@ public final class SentSnapshot {
     }
 
     public Addition additionTo(@Nullable String branch) {
-        return new Addition(branch, sent.id(), sent.parentId(), source(), sent.summary(), declared);
+        return new Addition(branch, sent.id(), sent.parentId(), source, sent.summary(), declared);
     }
 
     /** Reads and checks its files. Its parent is in the table, or is the snapshot before it in the same request. */
@@ -160,6 +163,9 @@ public final class SentSnapshot {
 
     /** The unbroken line of its ancestors that are gone, oldest first, and then itself. */
     private List<SentSnapshot> steps() {
+        if (previous == null) {
+            return List.of(this);
+        }
         List<SentSnapshot> steps = new ArrayList<>(List.of(this));
         for (SentSnapshot step = previous; step != null && step.isGone(); step = step.previous) {
             steps.add(step);
@@ -429,7 +435,7 @@ public final class SentSnapshot {
             if (!isGone()) {
                 var _ = manifests.warehouse().read(sent.manifestList());
             }
-            snapshots.admit(draft, sent, List.of(), new Snapshots.Files(List.of(), Set.of(), source(), Map.of()));
+            snapshots.admit(draft, sent, List.of(), new Snapshots.Files(List.of(), Set.of(), source, Map.of()));
         } else {
             Delta read = inspect(draft.lineage(), parentInRequest);
             read.check().guard(uploads, Map.of());
@@ -437,8 +443,10 @@ public final class SentSnapshot {
             requireNoUnseenDeletes(read, draft, parentInRequest);
             requireOwnDeletesKept(read, read.parentList(), false, draft.lineage(), parentInRequest);
             WrittenSchema.requireList(listFile.get());
-            Map<String, AvroFile> contents =
-                    read.created().stream().collect(toMap(it -> it.manifest().path(), SentFiles.Contents::file));
+            Map<String, AvroFile> contents = new HashMap<>();
+            for (SentFiles.Contents own : read.created()) {
+                contents.put(own.manifest().path(), own.file());
+            }
             if (afterExpiry) {
                 addOrphan(draft, formatVersion, requireNonNull(orphan), contents, uploads);
             } else {
@@ -459,7 +467,7 @@ public final class SentSnapshot {
                         ? sent
                         : snapshots.relist(draft, formatVersion, judged.landsAs(draft), repaired, uploads),
                 requireNonNullElse(repaired, judged.delta().list()),
-                new Snapshots.Files(List.of(), Set.of(), source(), contents));
+                new Snapshots.Files(List.of(), Set.of(), source, contents));
         judged.guard(draft);
     }
 
@@ -629,7 +637,10 @@ public final class SentSnapshot {
     private void requireReadable(Delta read, Definition table) {
         read.requireSpecsIn(table);
         Warehouse.requireUnambiguous(sent.manifestList());
-        Map<Long, SentSnapshot> authors = steps().stream().collect(toMap(it -> it.sent.id(), it -> it));
+        Map<Long, SentSnapshot> authors = new HashMap<>();
+        for (SentSnapshot step : steps()) {
+            authors.put(step.sent.id(), step);
+        }
         for (SentFiles.Contents own : read.created()) {
             Manifest manifest = own.manifest();
             Warehouse.requireUnambiguous(manifest.path());
@@ -675,14 +686,10 @@ public final class SentSnapshot {
 
     private Snapshots.Files files(Delta read, Map<String, AvroFile> contents) {
         return new Snapshots.Files(
-                read.added().stream().map(FileEntry::identity).toList(),
+                new ArrayList<>(Lists.transform(read.added(), FileEntry::identity)),
                 Delta.identities(read.removed()),
-                source(),
+                source,
                 contents,
                 RewrittenPartitions.of(read.added(), read.removed()));
-    }
-
-    private long source() {
-        return Snapshots.sourceOf(sent.manifestList());
     }
 }

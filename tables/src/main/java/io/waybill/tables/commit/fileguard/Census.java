@@ -2,6 +2,7 @@ package io.waybill.tables.commit.fileguard;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import io.waybill.ledger.Edit;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Packer;
@@ -14,10 +15,9 @@ import io.waybill.tables.state.Lineage;
 import io.waybill.tables.state.RowKind;
 import io.waybill.tables.state.Superseded;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -149,15 +149,17 @@ public record Census(
 
     /** @param whole whether a partial one will not do */
     public static @Nullable Census find(Lineage table, long headId, long nowMillis, boolean whole) {
-        return current(table, nowMillis)
-                .filter(census -> (census.whole || !whole) && census.covers(table, headId))
-                .findFirst()
-                .orElse(null);
+        for (Census census : current(table, nowMillis)) {
+            if ((census.whole || !whole) && census.covers(table, headId)) {
+                return census;
+            }
+        }
+        return null;
     }
 
     /** Whether the table's very first snapshot was committed here so lately that no note of any file has lapsed. */
     static boolean coversAllHistory(Lineage table, long nowMillis) {
-        return current(table, nowMillis).anyMatch(census -> census.id == OF_NOTES && census.lastSerial == 1);
+        return current(table, nowMillis).stream().anyMatch(census -> census.id == OF_NOTES && census.lastSerial == 1);
     }
 
     /** For the parentless snapshot that the draft has just added, all of whose files have notes. */
@@ -215,8 +217,7 @@ public record Census(
         Packer out = new Packer();
         int awaited = 0;
         int others = 0;
-        for (Census census :
-                Stream.concat(Stream.of(this), current(table, nowMillis)).toList()) {
+        for (Census census : Iterables.concat(List.of(this), current(table, nowMillis))) {
             boolean isAwaited = census.id != OF_NOTES && nowMillis - census.takenMillis < AWAITED.toMillis();
             if (isAwaited ? ++awaited <= MAX_AWAITED : ++others <= MAX_PER_TABLE) {
                 census.write(out);
@@ -250,26 +251,29 @@ public record Census(
                 && (childless ? reached.serial() >= counted.serial() : reached.serial() == counted.serial());
     }
 
-    private static Stream<Census> current(Lineage table, long nowMillis) {
+    private static List<Census> current(Lineage table, long nowMillis) {
         byte[] note = table.rows().note(RowKind.CENSUS.of(table.tableId()).pack());
-        return new Unpacker(note == null ? new byte[0] : note)
-                .untilEnd(Census::read).stream()
-                        .filter(it ->
-                                nowMillis - it.takenMillis < (it.whole ? LIFETIME : LIFETIME_IF_PARTIAL).toMillis());
+        List<Census> current = new ArrayList<>(2);
+        for (Unpacker in = new Unpacker(note == null ? new byte[0] : note); in.hasMore(); ) {
+            Census census = read(in);
+            if (nowMillis - census.takenMillis < (census.whole ? LIFETIME : LIFETIME_IF_PARTIAL).toMillis()) {
+                current.add(census);
+            }
+        }
+        return current;
     }
 
     private static Census read(Unpacker in) {
         return new Census(
-                in.fixed(),
-                in.fixed(),
-                in.number(),
-                in.number(),
-                in.flag(),
-                in.number(),
-                in.flag(),
-                IntStream.range(0, (int) in.number())
-                        .mapToObj(_ -> (int) in.number())
-                        .toList());
+                in.fixed(), in.fixed(), in.number(), in.number(), in.flag(), in.number(), in.flag(), readParts(in));
+    }
+
+    private static List<Integer> readParts(Unpacker in) {
+        List<Integer> parts = new ArrayList<>();
+        for (int left = in.count(); left > 0; left--) {
+            parts.add(in.count());
+        }
+        return parts;
     }
 
     private void write(Packer out) {

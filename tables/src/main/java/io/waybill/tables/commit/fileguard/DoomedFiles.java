@@ -11,6 +11,7 @@ import io.waybill.tables.state.Originals;
 import io.waybill.tables.state.Overlay;
 import io.waybill.tables.state.RowKind;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -49,9 +50,9 @@ public final class DoomedFiles {
     public static void requireNoneIn(Draft draft) {
         // A register has no earlier refs by which to show that its files are in use.
         List<Lineage> originals = draft.isNew() ? List.of() : new Originals(draft.lineage()).tables();
-        List<Lineage> expiring = Stream.concat(Stream.of(draft.lineage()), originals.stream())
-                .filter(table -> isPending(draft, keyOfTable(table)))
-                .toList();
+        List<Lineage> expiring = new ArrayList<>(originals);
+        expiring.addFirst(draft.lineage());
+        expiring.removeIf(table -> !isPending(draft, keyOfTable(table)));
         if (expiring.isEmpty()) {
             return;
         }

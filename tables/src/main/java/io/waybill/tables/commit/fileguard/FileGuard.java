@@ -95,6 +95,9 @@ public final class FileGuard {
         }
     }
 
+    /** @param events those in the file's note, newest first */
+    private record History(FileId file, List<Event> events) {}
+
     /** @param partitions see {@link RewrittenPartitions} */
     public record Rewrite(Set<String> added, Set<String> removed, Map<String, Integer> partitions) {}
 
@@ -108,7 +111,7 @@ public final class FileGuard {
             Set<String> removed,
             Map<String, Integer> partitions) {
         Lineage table = draft.lineage();
-        Map<String, List<Event>> history = historyOf(table, added);
+        Map<String, History> history = historyOf(table, added);
         if (history.size() < added.size()) {
             Set<String> seen = new HashSet<>();
             String twice =
@@ -153,7 +156,9 @@ public final class FileGuard {
 
     /** Notes files that have no rows, such as statistics files, so that {@link #requireUnseen} knows them. */
     public static void noteSeen(Draft draft, Collection<String> files) {
-        historyOf(draft.lineage(), files).forEach((file, events) -> write(draft, FileId.of(file), SEEN, events));
+        for (String file : files) {
+            write(draft, historyOf(draft.lineage(), file), SEEN);
+        }
     }
 
     /** Refuses files whose rows the snapshot with this id would still have without the removed ones. */
@@ -237,20 +242,25 @@ public final class FileGuard {
     private static void note(
             Draft draft,
             SnapshotInfo snapshot,
-            Map<String, List<Event>> added,
+            Map<String, History> added,
             Set<String> removed,
             Map<String, Integer> partitions) {
         Event adding = new Event(draft.lastSerial(), snapshot.id(), Fate.ADDED);
-        added.forEach((file, earlier) -> write(draft, FileId.of(file), adding, earlier));
+        for (History earlier : added.values()) {
+            write(draft, earlier, adding);
+        }
+        if (removed.isEmpty()) {
+            return;
+        }
         Fate fate = !added.isEmpty() && carriesRowsOver(snapshot) ? Fate.REWRITTEN : Fate.DELETED;
-        Map<String, List<Event>> gone = historyOf(draft.lineage(), Sets.difference(removed, added.keySet()));
+        Map<String, History> gone = historyOf(draft.lineage(), Sets.difference(removed, added.keySet()));
         noteRemoved(draft, new Event(draft.lastSerial(), snapshot.id(), fate), gone, added.keySet(), partitions);
     }
 
     private static void noteRemoved(
             Draft draft,
             Event event,
-            Map<String, List<Event>> removed,
+            Map<String, History> removed,
             Set<String> added,
             Map<String, Integer> partitions) {
         Lineage table = draft.lineage();
@@ -262,7 +272,7 @@ public final class FileGuard {
             Integer partition = partitions.get(file);
             boolean stayed = fate == Fate.REWRITTEN && byPartition.containsKey(partition);
             Event removing = new Event(event.serial, event.snapshotId, fate, stayed ? partition : null);
-            write(draft, FileId.of(file), removing, earlier);
+            write(draft, earlier, removing);
             if (fate == Fate.REWRITTEN && rewrites.add(removing)) {
                 Packer outputs = new Packer();
                 (stayed ? byPartition.get(partition) : added)
@@ -274,33 +284,29 @@ public final class FileGuard {
 
     /** The files whose rows would be on the branch twice, each with its newest event there. */
     private static Map<String, Event> repeated(
-            Lineage table,
-            @Nullable Long headId,
-            Map<String, List<Event>> history,
-            Set<String> removed,
-            long nowMillis) {
+            Lineage table, @Nullable Long headId, Map<String, History> history, Set<String> removed, long nowMillis) {
         if (history.isEmpty()) {
             return Map.of();
         }
         return repeated(new Branch(table, headId, Census.wholeOf(table, headId, nowMillis)), history, removed);
     }
 
-    private static Map<String, Event> repeated(Branch branch, Map<String, List<Event>> history, Set<String> removed) {
+    private static Map<String, Event> repeated(Branch branch, Map<String, History> history, Set<String> removed) {
         Map<String, Event> repeated = new LinkedHashMap<>();
         Map<Event, Boolean> rewrites = new HashMap<>();
         Supplier<Set<FileId>> gone =
                 Suppliers.memoize(() -> removed.stream().map(FileId::of).collect(Collectors.toSet()));
-        history.forEach((file, events) -> {
-            Event last = branch.fateOf(FileId.of(file), events);
+        for (var file : history.entrySet()) {
+            Event last = branch.fateOf(file.getValue().file, file.getValue().events);
             if (last != null
                     && switch (last.fate) {
-                        case ADDED -> !removed.contains(file);
+                        case ADDED -> !removed.contains(file.getKey());
                         case REWRITTEN -> rewrites.computeIfAbsent(last, _ -> branch.keeps(last, gone.get()));
                         case DELETED, SEEN -> false;
                     }) {
-                repeated.put(file, last);
+                repeated.put(file.getKey(), last);
             }
-        });
+        }
         return repeated;
     }
 
@@ -382,10 +388,17 @@ public final class FileGuard {
                 : Answer.NO;
     }
 
-    private static Map<String, List<Event>> historyOf(Lineage table, Collection<String> files) {
-        Map<String, List<Event>> history = new LinkedHashMap<>();
-        files.forEach(file -> history.put(file, read(table, FileId.of(file))));
+    private static Map<String, History> historyOf(Lineage table, Collection<String> files) {
+        Map<String, History> history = new LinkedHashMap<>();
+        for (String file : files) {
+            history.put(file, historyOf(table, file));
+        }
         return history;
+    }
+
+    private static History historyOf(Lineage table, String file) {
+        FileId id = FileId.of(file);
+        return new History(id, read(table, id));
     }
 
     /**
@@ -432,24 +445,32 @@ public final class FileGuard {
         return note == null ? List.of() : new Unpacker(note).untilEnd(Event::read);
     }
 
+    private static void write(Draft draft, History earlier, Event event) {
+        Packer out = new Packer();
+        if (earlier.events.isEmpty()) {
+            event.write(out);
+        } else {
+            kept(draft, event, earlier.events).forEach(it -> it.write(out));
+        }
+        draft.lineage().rows().putNote(key(draft.lineage(), earlier.file), out.pack());
+    }
+
     /** Past the newest few, an event stays only if it is a branch's last. */
-    private static void write(Draft draft, FileId file, Event event, List<Event> earlier) {
-        Lineage table = draft.lineage();
+    private static List<Event> kept(Draft draft, Event event, List<Event> earlier) {
         List<Event> events = Stream.concat(Stream.of(event), earlier.stream())
                 .distinct()
                 .sorted(Comparator.comparingLong(Event::serial).reversed())
                 .toList();
-        Set<Event> kept = new HashSet<>(events.subList(0, Math.min(events.size(), MAX_EVENTS)));
-        kept.add(SEEN);
-        if (events.size() > MAX_EVENTS) {
-            draft.refs().values().stream()
-                    .filter(SnapshotRef::isBranch)
-                    .map(branch -> newest(table, branch.snapshotId(), events))
-                    .forEach(kept::add);
+        if (events.size() <= MAX_EVENTS) {
+            return events;
         }
-        Packer out = new Packer();
-        events.stream().filter(kept::contains).forEach(it -> it.write(out));
-        table.rows().putNote(key(table, file), out.pack());
+        Set<Event> kept = new HashSet<>(events.subList(0, MAX_EVENTS));
+        kept.add(SEEN);
+        draft.refs().values().stream()
+                .filter(SnapshotRef::isBranch)
+                .map(branch -> newest(draft.lineage(), branch.snapshotId(), events))
+                .forEach(kept::add);
+        return events.stream().filter(kept::contains).toList();
     }
 
     private static byte[] key(Lineage table, FileId file) {

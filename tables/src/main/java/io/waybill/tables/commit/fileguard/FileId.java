@@ -1,10 +1,8 @@
 package io.waybill.tables.commit.fileguard;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.google.common.hash.Hashing;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Unpacker;
+import io.waybill.tables.Hash;
 import io.waybill.tables.files.Locations;
 import java.nio.ByteBuffer;
 
@@ -13,21 +11,16 @@ record FileId(long high, int low) {
     private static final int BYTES = Long.BYTES + Integer.BYTES;
 
     static FileId of(String file) {
-        return of(Hashing.murmur3_128()
-                .hashString(Locations.canonical(file), UTF_8)
-                .asBytes());
+        Hash hash = Hash.of(Locations.canonical(file));
+        return new FileId(hash.high(), (int) (hash.low() >>> Integer.SIZE));
     }
 
     static FileId read(Unpacker in) {
-        return of(in.raw(BYTES));
-    }
-
-    private static FileId of(byte[] hash) {
-        ByteBuffer bytes = ByteBuffer.wrap(hash);
+        ByteBuffer bytes = ByteBuffer.wrap(in.raw(BYTES));
         return new FileId(bytes.getLong(), bytes.getInt());
     }
 
     Packer write(Packer out) {
-        return out.raw(ByteBuffer.allocate(BYTES).putLong(high).putInt(low).array());
+        return out.fixed(high).tag(low >>> 24).tag(low >>> 16).tag(low >>> 8).tag(low);
     }
 }

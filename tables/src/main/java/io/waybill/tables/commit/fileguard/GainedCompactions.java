@@ -11,10 +11,10 @@ import io.waybill.tables.memory.Reservation;
 import io.waybill.tables.state.Draft;
 import io.waybill.tables.state.Lineage;
 import io.waybill.tables.state.SnapshotInfo;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -67,10 +67,10 @@ public final class GainedCompactions {
     private record Move(@Nullable Long from, long to) {}
 
     /** A new branch is compared with main. A snapshot of the request stands for its nearest ancestor in the table. */
-    private List<Move> moves(Draft base) {
+    private Set<Move> moves(Draft base) {
         Map<Long, @Nullable Long> bases = new HashMap<>();
         Set<String> removed = new HashSet<>();
-        List<Move> moves = new ArrayList<>();
+        Set<Move> moves = new LinkedHashSet<>();
         for (MetadataUpdate update : updates) {
             if (update instanceof MetadataUpdate.AddSnapshot add) {
                 Long parentId = add.snapshot().parentId();
@@ -93,7 +93,7 @@ public final class GainedCompactions {
                 }
             }
         }
-        return moves.stream().distinct().toList();
+        return moves;
     }
 
     /** Newest first, since a compaction counts only if what it made is live, or went into what is. */

@@ -1,10 +1,10 @@
 package io.waybill.tables.commit.rebase;
 
+import com.google.common.collect.Comparators;
 import io.waybill.tables.state.Definition;
 import io.waybill.tables.state.Profile;
 import io.waybill.tables.state.SnapshotInfo;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -131,10 +131,10 @@ public record RebaseConsent(
     }
 
     private static Reach reachWith(Predicate<Waiver> waived, Set<WriteKind> kinds) {
-        Reach least = kinds.stream()
-                .map(kind -> reachOf(kind, waived))
-                .min(Comparator.naturalOrder())
-                .orElse(Reach.NOTHING);
+        Reach least = kinds.isEmpty() ? Reach.NOTHING : Reach.ANYTHING;
+        for (WriteKind kind : kinds) {
+            least = Comparators.min(least, reachOf(kind, waived));
+        }
         // An upsert's equality deletes reach the rows that it passes, so it cannot land as if it had come before them.
         return least != Reach.ANYTHING && kinds.contains(WriteKind.STREAMED_UPSERT) ? Reach.NOTHING : least;
     }

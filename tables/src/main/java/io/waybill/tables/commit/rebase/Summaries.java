@@ -29,6 +29,7 @@ import static org.apache.iceberg.SnapshotSummary.TOTAL_FILE_SIZE_PROP;
 import static org.apache.iceberg.SnapshotSummary.TOTAL_POS_DELETES_PROP;
 import static org.apache.iceberg.SnapshotSummary.TOTAL_RECORDS_PROP;
 
+import com.google.common.collect.Iterables;
 import io.waybill.tables.commit.delta.Delta;
 import io.waybill.tables.manifest.FileEntry;
 import io.waybill.tables.state.SnapshotInfo;
@@ -81,7 +82,7 @@ public final class Summaries {
      */
     public static SnapshotInfo corrected(Delta delta, Map<String, Long> sizes) {
         SnapshotInfo snapshot = delta.snapshot();
-        if (delta.added().stream().anyMatch(FileEntry::isAmbiguous)) {
+        if (Iterables.any(delta.added(), FileEntry::isAmbiguous)) {
             return snapshot;
         }
         ToLongFunction<FileEntry> size = file -> file.isVector()
@@ -89,22 +90,25 @@ public final class Summaries {
                 : sizes.getOrDefault(file.path(), file.contentSizeInBytes());
         Map<String, String> summary = new LinkedHashMap<>(snapshot.summary());
         for (Count count : COUNTS) {
-            put(summary, count.added, delta.added().stream().mapToLong(count.of).sum());
-            put(
-                    summary,
-                    count.removed,
-                    delta.removed().stream().mapToLong(count.of).sum());
+            put(summary, count.added, delta.added(), count.of);
+            put(summary, count.removed, delta.removed(), count.of);
         }
-        put(
-                summary,
-                ADDED_FILE_SIZE_PROP,
-                delta.added().stream().mapToLong(size).sum());
+        put(summary, ADDED_FILE_SIZE_PROP, delta.added(), size);
         return snapshot.withSummary(summary);
     }
 
     /** As in Iceberg, a count of zero is left out. */
-    private static void put(Map<String, String> summary, String name, long count) {
-        summary.compute(name, (_, _) -> count > 0 ? Long.toString(count) : null);
+    private static void put(
+            Map<String, String> summary, String name, List<FileEntry> files, ToLongFunction<FileEntry> counter) {
+        long count = 0;
+        for (FileEntry file : files) {
+            count += counter.applyAsLong(file);
+        }
+        if (count > 0) {
+            summary.put(name, Long.toString(count));
+        } else {
+            summary.remove(name);
+        }
     }
 
     private static ToLongFunction<FileEntry> files(Predicate<FileEntry> kind) {

@@ -11,6 +11,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.apache.iceberg.MetadataUpdate;
 import org.apache.iceberg.MetadataUpdateParser;
@@ -35,15 +37,20 @@ public final class Extras {
     public record Part(long tableId, Change change, Predicate<MetadataUpdate> moot) {}
 
     public static List<Long> of(List<Part> parts) {
-        if (parts.stream().allMatch(part -> part.change.snapshotId() == null)) {
+        boolean addsSnapshot = false;
+        for (Part part : parts) {
+            addsSnapshot |= part.change.snapshotId() != null;
+        }
+        if (!addsSnapshot) {
             return List.of();
         }
-        List<Long> hashes = parts.stream()
-                .flatMap(part -> describe(part.change, part.moot).stream().map(extra -> part.tableId + "\n" + extra))
-                .map(Snapshots::sourceOf)
-                .distinct()
-                .sorted()
-                .toList();
+        SortedSet<Long> sorted = new TreeSet<>();
+        for (Part part : parts) {
+            for (String extra : describe(part.change, part.moot)) {
+                sorted.add(Snapshots.sourceOf(part.tableId + "\n" + extra));
+            }
+        }
+        List<Long> hashes = sorted.isEmpty() ? List.of() : List.copyOf(sorted);
         return hashes.size() <= MAX_HASHES ? hashes : List.of(Snapshots.sourceOf(hashes.toString()));
     }
 

@@ -58,6 +58,9 @@ public final class Repeats {
     private final StreamOwner owner;
     private final Moves moves;
 
+    /** Whether any of its snapshots' summaries names a run, a stream or a cherry-pick. Most requests are known by ids alone. */
+    private final boolean namesRuns;
+
     /** Whether the catalog finds the parent, as for an append. Otherwise a snapshot that names none has none. */
     private final boolean choosesParent;
 
@@ -89,10 +92,21 @@ public final class Repeats {
         this.owner = new StreamOwner(principal, change instanceof Confined confined && confined.appendsOnly());
         this.choosesParent = change.updates().isEmpty();
         this.moves = new Moves(change.updates(), additions);
+        boolean names = false;
         for (Addition addition : additions) {
             additionsById.put(addition.snapshotId(), addition);
             bases.put(addition.snapshotId(), bases.getOrDefault(addition.parentId(), addition.parentId()));
+            names |= namesRun(addition.summary());
         }
+        this.namesRuns = names;
+    }
+
+    private static boolean namesRun(Map<String, String> summary) {
+        return summary.containsKey(WriterSequence.NAME)
+                || summary.containsKey(WriterSequence.SEQUENCE)
+                || summary.containsKey(SnapshotSummary.SOURCE_SNAPSHOT_ID_PROP)
+                || WriterSteps.areIn(summary)
+                || SinkCheckpoints.areIn(summary);
     }
 
     /**
@@ -133,11 +147,7 @@ public final class Repeats {
     /** Reads the files that will be needed under the table's lock: a run's, a cherry-pick's, and any that are to be refused. */
     public void fetch(boolean doomed) {
         for (Addition addition : additions) {
-            Map<String, String> summary = addition.summary();
-            if (doomed
-                    || SinkCheckpoints.areIn(summary)
-                    || summary.containsKey(WriterSequence.NAME)
-                    || sourceIdIn(summary) != null) {
+            if (doomed || (namesRuns && namesRun(addition.summary()))) {
                 var _ = addition.files().get();
             }
         }
@@ -181,10 +191,14 @@ public final class Repeats {
      * landed and may not land now.
      */
     public List<Earlier> earlier(Lineage table) {
-        return additions.reversed().stream()
-                .map(addition -> earlier(table, addition))
-                .filter(Objects::nonNull)
-                .toList();
+        List<Earlier> found = new ArrayList<>();
+        for (int i = additions.size() - 1; i >= 0; i--) {
+            Earlier earlier = earlier(table, additions.get(i));
+            if (earlier != null) {
+                found.add(earlier);
+            }
+        }
+        return found;
     }
 
     /**
@@ -204,8 +218,18 @@ public final class Repeats {
 
     /** Records the snapshots, which the draft has just added. */
     public void record(Draft draft, List<Long> extras) {
-        owner.requireOwnStreams(draft, additions);
         FileGuard.noteSeen(draft, statisticsFiles);
+        if (namesRuns) {
+            recordRuns(draft, extras);
+        } else {
+            for (Addition addition : additions) {
+                new Origin(addition.branch(), extras, List.of()).record(draft.lineage(), addition.snapshotId());
+            }
+        }
+    }
+
+    private void recordRuns(Draft draft, List<Long> extras) {
+        owner.requireOwnStreams(draft, additions);
         Lineage table = draft.lineage();
         // A run of several snapshots is there only if the last of them is.
         Map<Map.Entry<Run, String>, Addition> completedBy = new HashMap<>();
@@ -361,8 +385,11 @@ public final class Repeats {
         if (landed != null) {
             return resent(table, addition, landed);
         }
-        Long left = named(addition).findAny().isEmpty() ? null : leftWithRun(table, addition);
-        Earlier run = rerun(table, addition, left != null ? left : headFor(table, addition));
+        Earlier run = null;
+        if (namesRuns) {
+            Long left = named(addition).findAny().isEmpty() ? null : leftWithRun(table, addition);
+            run = rerun(table, addition, left != null ? left : headFor(table, addition));
+        }
         if (run == null && addition.source() != null && new Originals(table).had(addition.snapshotId())) {
             throw Refusal.cannotTell(
                     "Snapshot %d may have landed before the table was registered. Nothing was changed now"

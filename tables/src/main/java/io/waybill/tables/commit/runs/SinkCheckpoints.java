@@ -37,7 +37,15 @@ public final class SinkCheckpoints {
     private SinkCheckpoints() {}
 
     public static boolean areIn(Map<String, String> summary) {
-        return !positions(summary).isEmpty();
+        for (String key : summary.keySet()) {
+            if (key.equals(FLINK_JOB)
+                    || key.equals(FLINK_SINK)
+                    || key.equals(SPARK_QUERY)
+                    || key.startsWith(KAFKA_OFFSETS)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** A Flink sink's job and operator, or null. */
@@ -128,9 +136,10 @@ public final class SinkCheckpoints {
 
     /** Whether one of the summary's streams has committed since the snapshot with this serial. */
     public static boolean movedSince(Lineage table, Map<String, String> summary, long serial) {
-        return positions(summary).keySet().stream()
-                .map(stream -> last(table, stream, summary))
-                .anyMatch(last -> last != null && last.serial() > serial);
+        return areIn(summary)
+                && positions(summary).keySet().stream()
+                        .map(stream -> last(table, stream, summary))
+                        .anyMatch(last -> last != null && last.serial() > serial);
     }
 
     /**
@@ -195,6 +204,9 @@ public final class SinkCheckpoints {
 
     /** Each stream that a summary names, with how far it has come. */
     private static Map<String, String> positions(Map<String, String> summary) {
+        if (!areIn(summary)) {
+            return Map.of();
+        }
         Map<String, String> positions = new TreeMap<>();
         summary.forEach((key, value) -> {
             if (key.equals(FLINK_JOB)) {

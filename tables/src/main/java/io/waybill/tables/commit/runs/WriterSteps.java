@@ -27,7 +27,7 @@ final class WriterSteps {
     private WriterSteps() {}
 
     static boolean areIn(Map<String, String> summary) {
-        return !stepsIn(summary).isEmpty();
+        return summary.containsKey(PROPERTY) && !stepsIn(summary).isEmpty();
     }
 
     /** Whether {@link #wereMade} has steps to compare on both sides. */

@@ -1,5 +1,6 @@
 package io.waybill.tables.commit.schema;
 
+import com.google.common.collect.ImmutableSetMultimap;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import io.waybill.ledger.Packer;
@@ -10,6 +11,7 @@ import io.waybill.tables.commit.Encryption;
 import io.waybill.tables.footer.Footers;
 import io.waybill.tables.state.Definition;
 import io.waybill.tables.state.Draft;
+import io.waybill.tables.state.Overlay;
 import io.waybill.tables.state.RowKind;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -35,12 +37,22 @@ final class FormerTypes {
 
     /** Those that were lost before this version, and that its schema would misread. */
     static SetMultimap<Integer, Type> unreadableIn(Draft draft) {
+        if (hasNone(draft)) {
+            return ImmutableSetMultimap.of();
+        }
         SetMultimap<Integer, Type> types = before(draft);
         if (!draft.isNew()) {
             types.putAll(recover(draft, draft.definition()));
         }
         types.entries().removeIf(it -> reads(draft.definition().metadata(), it.getKey(), it.getValue()));
         return types;
+    }
+
+    /** As for most tables, whose only schema has never lost a type. */
+    private static boolean hasNone(Draft draft) {
+        Overlay rows = draft.lineage().rows();
+        return (draft.isNew() || (draft.definition().schemaCount() == 1 && rows.get(recoveredKey(draft)) == null))
+                && rows.before().get(key(draft)) == null;
     }
 
     private static boolean reads(TableMetadata table, int columnId, Type former) {
@@ -66,7 +78,7 @@ final class FormerTypes {
         if (Encryption.isOn(base)) {
             return types;
         }
-        byte[] key = RowKind.FORMER_TYPES.of(draft.tableId()).tag('r').pack();
+        byte[] key = recoveredKey(draft);
         byte[] row = draft.lineage().rows().get(key);
         if (row == null && base.schemaCount() == 1) {
             return types;
@@ -170,5 +182,9 @@ final class FormerTypes {
 
     private static byte[] key(Draft draft) {
         return RowKind.FORMER_TYPES.of(draft.tableId()).pack();
+    }
+
+    private static byte[] recoveredKey(Draft draft) {
+        return RowKind.FORMER_TYPES.of(draft.tableId()).tag('r').pack();
     }
 }

@@ -13,13 +13,14 @@ import io.waybill.tables.footer.Footers;
 import io.waybill.tables.state.Definition;
 import io.waybill.tables.state.Draft;
 import io.waybill.tables.state.SnapshotInfo;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.types.Type;
@@ -50,6 +51,9 @@ public final class NewFileTypes {
     /** Reads each file once, which is best done before the table is locked. */
     public void read(Draft draft) {
         SetMultimap<Integer, Type> former = FormerTypes.unreadableIn(draft);
+        if (former.isEmpty()) {
+            return;
+        }
         Set<Integer> required = removeNulls(former);
         if (!former.isEmpty()) {
             var _ = allFooters(former, draft.definition().metadata());
@@ -96,21 +100,23 @@ public final class NewFileTypes {
      * @param draft with all updates applied
      * @param before null for a new table
      */
-    public void require(Draft draft, Stream<SnapshotInfo> sent, @Nullable Definition before) {
+    public void require(Draft draft, Collection<SnapshotInfo> sent, @Nullable Definition before) {
         Definition table = draft.definition();
-        require(
-                draft,
-                before == null
-                        ? Set.of()
-                        : sent.flatMap(it -> MissingValues.unknownTo(SnapshotSchema.of(it, table), table).stream())
-                                .filter(id -> MissingValues.isRequired(id, before))
-                                .collect(Collectors.toSet()));
+        Set<Integer> required = new HashSet<>();
+        for (SnapshotInfo snapshot : sent) {
+            for (int id : MissingValues.unknownTo(SnapshotSchema.of(snapshot, table), table)) {
+                if (before != null && MissingValues.isRequired(id, before)) {
+                    required.add(id);
+                }
+            }
+        }
+        require(draft, required);
     }
 
     private void require(Draft draft, Set<Integer> alsoRequired) {
         TableMetadata table = draft.definition().metadata();
         SetMultimap<Integer, Type> lost = FormerTypes.unreadableIn(draft);
-        Set<Integer> required = Sets.union(removeNulls(lost), alsoRequired);
+        Set<Integer> required = lost.isEmpty() ? alsoRequired : Sets.union(removeNulls(lost), alsoRequired);
         if (!lost.isEmpty()) {
             refuseAny(allFooters(lost, table), footer -> misread(footer, lost, table));
         }

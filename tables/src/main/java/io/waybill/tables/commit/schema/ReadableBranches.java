@@ -17,6 +17,7 @@ import io.waybill.tables.state.Lineage;
 import io.waybill.tables.state.SnapshotInfo;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -309,11 +310,13 @@ public final class ReadableBranches {
         return draft.definition().metadata().schema();
     }
 
-    private static List<String> refsSetBy(List<MetadataUpdate> updates) {
-        return updates.stream()
-                .filter(MetadataUpdate.SetSnapshotRef.class::isInstance)
-                .map(update -> ((MetadataUpdate.SetSnapshotRef) update).name())
-                .distinct()
-                .toList();
+    private static Set<String> refsSetBy(List<MetadataUpdate> updates) {
+        Set<String> names = new LinkedHashSet<>();
+        for (MetadataUpdate update : updates) {
+            if (update instanceof MetadataUpdate.SetSnapshotRef ref) {
+                names.add(ref.name());
+            }
+        }
+        return names;
     }
 }

@@ -10,6 +10,7 @@ import io.waybill.tables.state.Definition;
 import io.waybill.tables.state.SnapshotInfo;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.apache.iceberg.Schema;
@@ -42,6 +43,10 @@ public final class SnapshotSchema {
             boolean mayBeStale) {
         Schema current = table.metadata().schema();
         Schema written = requireNonNullElse(of(sent, table), current);
+        if (written.schemaId() == current.schemaId()
+                && (parent == null || Objects.equals(parent.schemaId(), current.schemaId()))) {
+            return current.schemaId();
+        }
         Schema inherited = parent != null && inheritsFiles(sent, list) ? of(parent, table) : null;
         List<Schema> ofFiles = List.of(written, requireNonNullElse(inherited, written), mayBeStale ? current : written);
         if (ofFiles.stream().allMatch(it -> it.schemaId() == written.schemaId() || showsRowsOf(it, written, table))

@@ -53,6 +53,10 @@ public final class DeleteReach {
      * @param onto the list of the parent that it lands on, which need not be its writer's
      */
     public void admit(Delta delta, Draft draft, @Nullable Long parentId, List<Manifest> onto) {
+        boolean addsDeletes = !FileEntry.areData(delta.added());
+        if (!addsDeletes && delta.removed().isEmpty()) {
+            return;
+        }
         for (int spec : specsLeftBy(delta, draft.definition())) {
             requireNoNewDeletesIn(spec, delta, onto);
             draft.lineage().rows().put(leftKey(draft, spec), new byte[0]);
@@ -61,7 +65,7 @@ public final class DeleteReach {
         if (delta.snapshot().is(DataOperations.REPLACE)) {
             return;
         }
-        if (!delta.added().stream().allMatch(FileEntry::isData)) {
+        if (addsDeletes) {
             requireTargetsUnchanged(delta, draft, parentId);
             requireRowsUnmoved(delta, draft, onto);
             Definition table = draft.definition();

@@ -56,7 +56,7 @@ public record NeededDeletes(List<FileEntry> files, List<Manifest> corrected) {
 
     /** @param table null if the request creates it */
     public static NeededDeletes of(Result result, @Nullable Definition table, Manifests manifests) {
-        return result.removed.stream().allMatch(FileEntry::isData) ? NONE : new Search(result, table, manifests).run();
+        return FileEntry.areData(result.removed) ? NONE : new Search(result, table, manifests).run();
     }
 
     private static final class Search {
