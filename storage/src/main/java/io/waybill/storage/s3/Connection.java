@@ -1,7 +1,6 @@
 package io.waybill.storage.s3;
 
-import com.google.common.primitives.Bytes;
-import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
@@ -19,8 +18,7 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Arrays;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -29,17 +27,22 @@ import org.jspecify.annotations.Nullable;
  * request and a whole response, so no exchange can get another's bytes.
  */
 final class Connection extends SimpleChannelInboundHandler<HttpObject> {
+    private static final byte[] NOTHING = {};
+
+    /** A declared length is believed only so far before the bytes come. */
+    private static final int MOST_ALLOCATED_AHEAD = 256 << 10;
+
     final InetAddress address;
 
     private final Channel channel;
     private final long maxBodyBytes;
     private final Consumer<Connection> whenIdle;
-    private final List<byte[]> body = new ArrayList<>();
+    private byte[] body = NOTHING;
     private @Nullable Exchange exchange;
     private @Nullable HttpResponse head;
     private ChannelFuture sent;
     private long declaredBytes;
-    private long receivedBytes;
+    private int receivedBytes;
     private long idleSinceNanos;
 
     Connection(Channel channel, InetAddress address, long maxBodyBytes, Consumer<Connection> whenIdle) {
@@ -106,11 +109,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
             begin(current, response);
         }
         if (message instanceof HttpContent part && head != null) {
-            receivedBytes += part.content().readableBytes();
-            if (receivedBytes > maxBodyBytes) {
-                throw new IOException("its reply is over the limit of " + maxBodyBytes + " bytes");
-            }
-            body.add(ByteBufUtil.getBytes(part.content()));
+            append(part.content());
             if (part instanceof LastHttpContent) {
                 // A refusal can come before the upload's end, and whatever followed would wait behind the rest.
                 boolean refusedUpload = head.status().code() >= 300 && current.request.hasBody();
@@ -147,8 +146,20 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
         }
     }
 
+    private void append(ByteBuf part) throws IOException {
+        long needed = (long) receivedBytes + part.readableBytes();
+        if (needed > maxBodyBytes) {
+            throw new IOException("its reply is over the limit of " + maxBodyBytes + " bytes");
+        } else if (needed > body.length) {
+            long ample = Math.max(2 * needed, MOST_ALLOCATED_AHEAD);
+            body = Arrays.copyOf(body, (int) Math.min(declaredBytes < needed ? 2 * needed : declaredBytes, ample));
+        }
+        part.getBytes(part.readerIndex(), body, receivedBytes, part.readableBytes());
+        receivedBytes = (int) needed;
+    }
+
     private void finish(Exchange current, HttpResponse response, boolean reusable) {
-        byte[] bytes = body.size() == 1 ? body.getFirst() : Bytes.concat(body.toArray(byte[][]::new));
+        byte[] bytes = receivedBytes == body.length ? body : Arrays.copyOf(body, receivedBytes);
         forget();
         if (reusable) {
             idleSinceNanos = System.nanoTime();
@@ -172,6 +183,6 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     private void forget() {
         exchange = null;
         head = null;
-        body.clear();
+        body = NOTHING;
     }
 }
