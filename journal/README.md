@@ -115,6 +115,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [What storage's answers are compared with](storage-answers.md)
 - [Hedging a node's requests to storage](hedging.md)
 - [Storage that says SlowDown](throttled-storage.md)
+- [Requests to storage without threads](storage-without-threads.md)
 - [A blob service of our own](blob-service.md)
 
 ## Security

@@ -33,7 +33,7 @@ Cancelling the loser was rejected, because closing a connection does not recall 
 
 ## What differs from 40147dd
 
-- That client was asynchronous, with timers and callbacks. This one blocks a virtual thread, so the race is a timed wait on the caller's thread, and the arithmetic is apart in `HedgePolicy`.
+- That client was asynchronous, with timers and callbacks. This one blocked a virtual thread [at first](storage-without-threads.md), and the arithmetic is apart in `HedgePolicy`.
 - Its `Throttle` gave way to [a window](throttled-storage.md). Any 503 or 429, also a loser's, stops hedges for 5 s.
 - Only a node turns hedging on. The load generator's stand-ins use the same S3 client, and hedging there would flatter them against real engines.
 
