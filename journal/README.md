@@ -174,6 +174,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [Two ceilings, and what 40,000 commits a second would need](ceilings.md)
 - [What a commit costs in the catalog](commit-cost.md)
 - [Keeping each table ready on its owner](resident-record.md)
+- [A mark for each round](a-mark-for-each-round.md)
 - [Where a commit's CPU goes](where-the-cpu-goes.md)
 - [What the fixes for wrong answers cost](cost-of-the-fixes.md)
 - [Fewer bytes for a commit](fewer-bytes.md)

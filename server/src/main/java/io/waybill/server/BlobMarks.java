@@ -1,7 +1,9 @@
 package io.waybill.server;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import io.waybill.ledger.raft.MarkStore;
+import io.waybill.protocol.AsyncFileIO;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -9,11 +11,14 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.iceberg.exceptions.NotFoundException;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.FileInfo;
+import org.apache.iceberg.io.SupportsBulkOperations;
 import org.apache.iceberg.io.SupportsPrefixOperations;
 import org.apache.iceberg.util.LocationUtil;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +66,13 @@ record BlobMarks(FileIO storage, List<String> warehouses, String root) implement
     }
 
     @Override
+    public CompletableFuture<Void> beginWrite(String name, byte[] mark, Executor threads) {
+        return storage instanceof AsyncFileIO async
+                ? async.beginWrite(location(name), mark)
+                : MarkStore.super.beginWrite(name, mark, threads);
+    }
+
+    @Override
     public List<String> list(String folder) {
         return files(folder)
                 .map(file -> file.location().substring(file.location().lastIndexOf(root) + root.length()))
@@ -70,6 +82,15 @@ record BlobMarks(FileIO storage, List<String> warehouses, String root) implement
     @Override
     public void delete(String name) {
         storage.deleteFile(location(name));
+    }
+
+    @Override
+    public void deleteAll(List<String> names) {
+        if (storage instanceof SupportsBulkOperations bulk) {
+            bulk.deleteFiles(Lists.transform(names, this::location));
+        } else {
+            MarkStore.super.deleteAll(names);
+        }
     }
 
     @Override

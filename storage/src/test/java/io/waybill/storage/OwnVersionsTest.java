@@ -13,6 +13,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.AfterEach;
@@ -58,6 +59,15 @@ class OwnVersionsTest {
         io.deleteFile(MARK);
 
         assertThat(versions).isEmpty();
+    }
+
+    @Test
+    void aMarkThatIsDeletedAmongOtherFilesLeavesNothing() {
+        write(io, MARK, BYTES);
+        write(io, "s3://warehouse/manifest", BYTES);
+
+        io.deleteFiles(List.of(MARK, "s3://warehouse/manifest"));
+        assertThat(versions).containsOnly("2", "3");
     }
 
     @Test

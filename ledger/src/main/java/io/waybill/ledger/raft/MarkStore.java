@@ -5,6 +5,8 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.common.primitives.Longs;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +30,11 @@ public interface MarkStore {
     /** Replaces what is under a name, which is a relative path. A reader sees the old bytes or the new. */
     void write(String name, byte[] mark);
 
+    /** The same without blocking. What follows the future must not block either. */
+    default CompletableFuture<Void> beginWrite(String name, byte[] mark, Executor threads) {
+        return CompletableFuture.runAsync(() -> write(name, mark), threads);
+    }
+
     /**
      * The names in a folder, which ends with a slash. A place that cannot list shows none. An object store takes any other
      * beginning of a name too, for which a file system shows none.
@@ -36,6 +43,11 @@ public interface MarkStore {
 
     /** Does nothing if the name is not there. */
     void delete(String name);
+
+    /** In few requests, if the place takes many names in one. */
+    default void deleteAll(List<String> names) {
+        names.forEach(this::delete);
+    }
 
     /**
      * This place, and each other that may have come first under an earlier configuration or for another cluster. The

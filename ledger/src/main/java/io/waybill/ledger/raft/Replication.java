@@ -1,7 +1,6 @@
 package io.waybill.ledger.raft;
 
 import static com.google.common.base.Preconditions.checkState;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.util.Utils;
@@ -46,8 +45,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
@@ -97,8 +94,7 @@ final class Replication implements AutoCloseable {
     private final Marking marking;
     private final ReadIndex readIndex;
     private final Elections elections;
-    private final ScheduledExecutorService chores = Executors.newScheduledThreadPool(
-            9, Thread.ofPlatform().daemon().name("raft-chore-", 0).factory());
+    private final Chores chores = new Chores();
     private final AtomicReference<@Nullable String> stopped = new AtomicReference<>();
     private final AtomicBoolean closed = new AtomicBoolean();
     private volatile boolean started;
@@ -126,9 +122,9 @@ final class Replication implements AutoCloseable {
         engine.gate().vouchUnder(vouching::note);
         marking = new Marking(config.clock(), engine, network, guard, marks, fence::requireNotReplaced);
         sequencer = new Sequencer(
-                config, engine, network, leadership, clock, applyLag, marking, store, step -> pacer(Lane.LOG, step));
-        proposer = new Proposer(
-                sequencer::send, config.clock(), config.patience(), step -> pacer(Lane.LOG, step)::request);
+                config, engine, network, leadership, clock, applyLag, marking, store, this::pacerOfRounds);
+        proposer =
+                new Proposer(sequencer::send, config.clock(), config.patience(), step -> pacerOfParcels(step)::request);
         readIndex = new ReadIndex(config.self(), engine, network, guard, leadership, applyLag);
         reads = new Reads(
                 config,
@@ -138,7 +134,7 @@ final class Replication implements AutoCloseable {
                 applyLag,
                 () -> fence.allowsReads() && succession.isSettled(),
                 leaps,
-                step -> pacer(Lane.CONTROL, step));
+                step -> new Pacer(network.thread(Lane.CONTROL), this::pauseMillis, step));
 
         digests = new Digests(store, network, config.patience());
         applier = new Applier(store, sequencer, proposer, reads, digests, applyLag);
@@ -216,8 +212,22 @@ final class Replication implements AutoCloseable {
         return hasLog ? directory.cluster() : DataDirectory.NONE;
     }
 
-    private Pacer pacer(Lane lane, Runnable step) {
-        return new Pacer(network.thread(lane), marks::writeTime, config::batchingPause, step);
+    /** A lone proposer needs no short pause, since its last command takes longer than the longest. */
+    private Pacer pacerOfParcels(Runnable step) {
+        return new Pacer(network.thread(Lane.LOG), _ -> pauseMillis(Integer.MAX_VALUE), step);
+    }
+
+    private Pacer pacerOfRounds(Runnable step) {
+        return new Pacer(
+                network.thread(Lane.LOG),
+                served -> marking.isInUse()
+                        ? Pacer.markedPauseMillis(marks.writeTime(), config.batchingPause())
+                        : pauseMillis(served),
+                step);
+    }
+
+    private long pauseMillis(long served) {
+        return Pacer.pauseMillis(served, marks.writeTime(), config.batchingPause());
     }
 
     private void closeIfFails(Runnable step) {
@@ -345,7 +355,7 @@ final class Replication implements AutoCloseable {
                 halt(e instanceof IllegalStateException ? String.valueOf(e.getMessage()) : e.toString());
             }
         };
-        var _ = chores.scheduleWithFixedDelay(guarded, 0, period.toMillis(), MILLISECONDS);
+        chores.repeat(period, guarded);
     }
 
     private @Nullable String problemWithReads() {
@@ -394,7 +404,7 @@ final class Replication implements AutoCloseable {
     private boolean stop(String reason) {
         boolean first = stopped.compareAndSet(null, reason);
         if (first) {
-            chores.shutdown();
+            chores.stop();
             archiver.stop();
             proposer.close(reason);
             reads.close(reason);

@@ -194,16 +194,21 @@ public final class LeanS3FileIO extends WholeFileIO implements AsyncFileIO {
             some.stream()
                     .map(S3Location::ofFile)
                     .collect(Collectors.groupingBy(
-                            file -> List.of(file.bucket(), client().shardOf(file), DeleteObjects.canName(file))))
+                            file -> List.of(file.bucket(), client().shardOf(file), goesInBatch(file))))
                     .values()
                     .forEach(files -> deleteBatch(files, outcome));
         }
         outcome.requireDone();
     }
 
+    /** A batch names no versions, and would leave a short-lived file's behind. */
+    private boolean goesInBatch(S3Location file) {
+        return DeleteObjects.canName(file) && !client().versions.has(file);
+    }
+
     private void deleteBatch(List<S3Location> files, BulkDeletion outcome) {
         try {
-            if (files.size() == 1 || !DeleteObjects.canName(files.getFirst()) || !client().deleteAll(files)) {
+            if (files.size() == 1 || !goesInBatch(files.getFirst()) || !client().deleteAll(files)) {
                 deleteEach(Lists.transform(files, S3Location::toString), outcome);
             }
         } catch (IOException e) {

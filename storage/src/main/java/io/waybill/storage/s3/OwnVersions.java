@@ -39,6 +39,10 @@ final class OwnVersions {
         }
     }
 
+    boolean has(S3Location file) {
+        return latest.containsKey(file);
+    }
+
     /** Returns false if the file is yet to be deleted in the plain way. */
     boolean eraseLatest(S3Location file) {
         String version = latest.remove(file);

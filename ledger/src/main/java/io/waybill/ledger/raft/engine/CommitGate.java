@@ -6,11 +6,13 @@ import com.alipay.sofa.jraft.core.BallotBox;
 import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.entity.PeerId;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.function.IntUnaryOperator;
 import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -269,20 +271,23 @@ public final class CommitGate extends BallotBox {
     }
 
     private long ofAll(ToLongFunction<Progress> index) {
-        return electorates.stream()
-                .flatMap(List::stream)
-                .map(this::of)
-                .mapToLong(index)
-                .min()
-                .orElse(0);
+        return reachedBy(index, voters -> voters);
     }
 
     private long ofMajority(ToLongFunction<Progress> index) {
-        return electorates.stream()
-                .mapToLong(voters ->
-                        voters.stream().map(this::of).mapToLong(index).sorted().toArray()[(voters.size() - 1) / 2])
-                .min()
-                .orElse(0);
+        return reachedBy(index, voters -> voters / 2 + 1);
+    }
+
+    /** The highest index that so many of each electorate have reached. Each answer to an append asks a dozen times. */
+    private long reachedBy(ToLongFunction<Progress> index, IntUnaryOperator needed) {
+        long least = electorates.isEmpty() ? 0 : Long.MAX_VALUE;
+        for (List<PeerId> voters : electorates) {
+            long[] reached = new long[voters.size()];
+            Arrays.setAll(reached, i -> index.applyAsLong(of(voters.get(i))));
+            Arrays.sort(reached);
+            least = Math.min(least, reached[reached.length - needed.applyAsInt(reached.length)]);
+        }
+        return least;
     }
 
     private Progress of(PeerId voter) {

@@ -104,6 +104,9 @@ public final class Engine implements AutoCloseable {
     private volatile List<Member> formerVoters = List.of();
     private volatile boolean started;
 
+    /** What the roster was made from. A leader refreshes that for each read. */
+    private ConfigurationEntry seen = new ConfigurationEntry();
+
     public Engine(RaftConfig config) {
         this.config = config;
         this.node = new NodeImpl(GROUP, Peers.peer(config.self()));
@@ -181,7 +184,13 @@ public final class Engine implements AutoCloseable {
         lock.lock();
         try {
             ConfigurationEntry members = CONFIGURATION.get(node);
-            if (!members.getConf().isEmpty()) {
+            boolean isKnown = members.getConf().equals(seen.getConf())
+                    && members.getOldConf().equals(seen.getOldConf());
+            if (!isKnown && !members.getConf().isEmpty()) {
+                seen = new ConfigurationEntry(
+                        members.getId(),
+                        members.getConf().copy(),
+                        members.getOldConf().copy());
                 formerVoters = Peers.roster(members.getOldConf()).voters();
                 roster = Peers.roster(members.getConf());
             }

@@ -6,7 +6,7 @@ import java.time.Duration;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Supplier;
+import java.util.function.LongUnaryOperator;
 
 /**
  * Runs a step that sends whatever has gathered: at once when idle, and otherwise a moment after its last run. A round
@@ -16,21 +16,16 @@ import java.util.function.Supplier;
 public final class Pacer {
     private static final long BUSY_PAUSE_MILLIS = 2;
     private static final long MAX_PAUSE_MILLIS = 5;
+    private static final long MAX_MARKED_PAUSE_MILLIS = 15;
 
     private final ScheduledExecutorService thread;
-    private final Supplier<Duration> writeTime;
-    private final Supplier<Duration> extra;
+    private final LongUnaryOperator pause;
     private final Runnable step;
     private final AtomicLong gathered = new AtomicLong();
 
-    /**
-     * @param writeTime how long a small write to storage usually takes
-     * @param extra what a node that is short of CPU adds to its longest pause
-     */
-    public Pacer(
-            ScheduledExecutorService thread, Supplier<Duration> writeTime, Supplier<Duration> extra, Runnable step) {
-        this.extra = extra;
-        this.writeTime = writeTime;
+    /** @param pause gives the milliseconds to wait after a run that has served so many */
+    public Pacer(ScheduledExecutorService thread, LongUnaryOperator pause, Runnable step) {
+        this.pause = pause;
         this.thread = thread;
         this.step = step;
     }
@@ -42,17 +37,33 @@ public final class Pacer {
         }
     }
 
-    /** A lone caller hardly waits. Clients also wait for storage, so a fifth of a write is little to them. */
-    static long pauseMillis(long served, Duration writeTime, Duration extra) {
+    /**
+     * A lone caller hardly waits. Clients also wait for storage, so a fifth of a write is little to them.
+     *
+     * @param writeTime how long a small write to storage usually takes
+     * @param extra what a node that is short of CPU adds to its longest pause
+     */
+    public static long pauseMillis(long served, Duration writeTime, Duration extra) {
         return Math.min(
                 2 * served - 1,
-                Math.clamp(writeTime.toMillis() / 5, BUSY_PAUSE_MILLIS, MAX_PAUSE_MILLIS)
-                        + Math.round(extra.toNanos() / 1e6));
+                Math.clamp(writeTime.toMillis() / 5, BUSY_PAUSE_MILLIS, MAX_PAUSE_MILLIS) + millisOf(extra));
+    }
+
+    /**
+     * The pause between rounds that wait for marks. Each round gets its own, and one that came sooner would mostly wait for
+     * them anyway. See journal/a-mark-for-each-round.md.
+     */
+    public static long markedPauseMillis(Duration writeTime, Duration extra) {
+        return Math.clamp(writeTime.toMillis(), BUSY_PAUSE_MILLIS, MAX_MARKED_PAUSE_MILLIS) + millisOf(extra);
+    }
+
+    private static long millisOf(Duration extra) {
+        return Math.round(extra.toNanos() / 1e6);
     }
 
     private void run() {
         long served = gathered.get();
-        after(pauseMillis(served, writeTime.get(), extra.get()), () -> {
+        after(pause.applyAsLong(served), () -> {
             if (gathered.addAndGet(-served) > 0) {
                 run();
             }

@@ -41,10 +41,18 @@ public record Parcel(long session, long number, List<ByteBuffer> commands) {
     }
 
     int bytes() {
-        return commands.stream().mapToInt(ByteBuffer::remaining).sum();
+        int bytes = 0;
+        for (ByteBuffer command : commands) {
+            bytes += command.remaining();
+        }
+        return bytes;
     }
 
     long inflatedBytes() {
-        return commands.stream().mapToLong(Commands::inflatedBytes).sum();
+        long bytes = 0;
+        for (ByteBuffer command : commands) {
+            bytes += Commands.inflatedBytes(command);
+        }
+        return bytes;
     }
 }

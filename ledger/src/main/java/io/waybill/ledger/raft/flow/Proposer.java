@@ -165,13 +165,13 @@ public final class Proposer {
     private synchronized void launch() {
         while (term > 0 && !waiting.isEmpty() && hasRoomForAFlight()) {
             List<Proposal> proposals = new ArrayList<>();
+            List<ByteBuffer> commands = new ArrayList<>();
             long bytes = 0;
             while (!waiting.isEmpty() && bytes < PARCEL_BYTES) {
                 proposals.add(take());
-                bytes += Commands.inflatedBytes(ByteBuffer.wrap(proposals.getLast().command));
+                commands.add(ByteBuffer.wrap(proposals.getLast().command));
+                bytes += Commands.inflatedBytes(commands.getLast());
             }
-            List<ByteBuffer> commands =
-                    proposals.stream().map(one -> ByteBuffer.wrap(one.command)).toList();
             Flight flight = new Flight(new Parcel(session, ++parcels, commands), proposals, bytes);
             flights.put(parcels, flight);
             send(flight);
@@ -179,11 +179,11 @@ public final class Proposer {
     }
 
     private boolean hasRoomForAFlight() {
-        return flights.size() < MAX_PARCELS_IN_FLIGHT
-                && flights.values().stream()
-                                .mapToLong(flight -> flight.inflatedBytes)
-                                .sum()
-                        < MAX_BYTES_IN_FLIGHT;
+        long bytes = 0;
+        for (Flight flight : flights.values()) {
+            bytes += flight.inflatedBytes;
+        }
+        return flights.size() < MAX_PARCELS_IN_FLIGHT && bytes < MAX_BYTES_IN_FLIGHT;
     }
 
     private void send(Flight flight) {

@@ -1,6 +1,9 @@
 package io.waybill.ledger.raft.flow;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import com.alipay.sofa.jraft.entity.LogId;
+import com.google.common.collect.Lists;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.UnavailableException;
 import io.waybill.ledger.Unpacker;
@@ -13,10 +16,15 @@ import io.waybill.ledger.raft.guard.DiskGuard;
 import io.waybill.ledger.raft.net.Dispatcher;
 import io.waybill.ledger.raft.net.Network;
 import io.waybill.ledger.raft.net.Topic;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +38,12 @@ import org.jspecify.annotations.Nullable;
 public final class ReadIndex {
     private static final long TIMEOUT_MILLIS = 500;
 
+    /** What a voter that has just frozen adds to one read. */
+    private static final long SPARE_AFTER_MILLIS = 10;
+
+    /** So that a voter which has become the quickest is found. */
+    private static final int ASK_ALL_EVERY = 64;
+
     /** Only a leader names an entry and voters. */
     record Answer(long term, long commitIndex, List<String> voters) {
         byte[] pack() {
@@ -40,10 +54,11 @@ public final class ReadIndex {
 
         static Answer unpack(byte[] bytes) {
             Unpacker in = new Unpacker(bytes);
-            return new Answer(
-                    in.number(),
-                    in.number(),
-                    Stream.generate(in::text).limit(in.count()).toList());
+            Answer answer = new Answer(in.number(), in.number(), new ArrayList<>());
+            for (int left = in.count(); left > 0; left--) {
+                answer.voters.add(in.text());
+            }
+            return answer;
         }
     }
 
@@ -65,11 +80,18 @@ public final class ReadIndex {
             if (answer.term == term && !answer.voters.isEmpty()) {
                 leader = answer;
             }
-            if (leader == null
-                    || leader.voters.stream().filter(witnesses::contains).count() <= leader.voters.size() / 2) {
+            if (leader == null) {
                 return null;
             }
-            return new LogId(leader.commitIndex, term);
+            int count = 0;
+            for (String voter : leader.voters) {
+                count += witnesses.contains(voter) ? 1 : 0;
+            }
+            return count > leader.voters.size() / 2 ? new LogId(leader.commitIndex, term) : null;
+        }
+
+        synchronized Set<String> witnesses() {
+            return Set.copyOf(witnesses);
         }
     }
 
@@ -79,6 +101,8 @@ public final class ReadIndex {
     private final DiskGuard guard;
     private final Leadership leadership;
     private final ApplyLag applyLag;
+    private final AtomicLong questions = new AtomicLong();
+    private volatile Set<String> quickest = Set.of();
 
     public ReadIndex(
             Member self, Engine engine, Network network, DiskGuard guard, Leadership leadership, ApplyLag applyLag) {
@@ -94,30 +118,72 @@ public final class ReadIndex {
         dispatcher.answer(Topic.READ_INDEX, (_, _) -> CompletableFuture.completedFuture(answer().pack()));
     }
 
-    /** Completes with null if the leader of this term, or a majority for it, did not answer. */
+    /**
+     * Completes with null if the leader of this term, or a majority for it, did not answer. It asks first those whose answers
+     * sufficed last time, and the others only if those are slow or fail.
+     */
     CompletableFuture<@Nullable LogId> find(long term, Member leader) {
-        CompletableFuture<@Nullable LogId> found = new CompletableFuture<>();
-        Tally tally = new Tally(term);
-        CompletableFuture<?>[] asked = witnesses(leader)
-                .map(witness -> ask(witness).thenAccept(answer -> {
-                    LogId last = tally.add(witness.id(), answer);
-                    if (last != null) {
-                        found.complete(last);
-                    }
-                }))
-                .toArray(CompletableFuture<?>[]::new);
-        var _ = CompletableFuture.allOf(asked).whenComplete((_, _) -> found.complete(null));
-        return found;
+        Question question = new Question(term);
+        List<Member> first = new ArrayList<>();
+        Set<String> usual = questions.getAndIncrement() % ASK_ALL_EVERY == 0 ? Set.of() : quickest;
+        for (Member witness : witnesses(leader)) {
+            (usual.isEmpty() || witness.equals(leader) || usual.contains(witness.id()) ? first : question.spare)
+                    .add(witness);
+        }
+        question.begin(first);
+        return question.found;
     }
 
-    private Stream<Member> witnesses(Member leader) {
+    private final class Question {
+        final CompletableFuture<@Nullable LogId> found = new CompletableFuture<>();
+        final List<Member> spare = new ArrayList<>();
+        private final AtomicBoolean hasAskedAll = new AtomicBoolean();
+        private final AtomicInteger unanswered = new AtomicInteger();
+        private final Tally tally;
+
+        Question(long term) {
+            this.tally = new Tally(term);
+        }
+
+        void begin(List<Member> first) {
+            unanswered.set(first.size() + spare.size());
+            first.forEach(this::put);
+            if (!spare.isEmpty() && !found.isDone()) {
+                Future<?> timer =
+                        network.thread(Topic.Lane.CONTROL).schedule(this::askSpare, SPARE_AFTER_MILLIS, MILLISECONDS);
+                var _ = found.whenComplete((_, _) -> timer.cancel(false));
+            }
+        }
+
+        private void askSpare() {
+            if (!found.isDone() && !hasAskedAll.getAndSet(true)) {
+                spare.forEach(this::put);
+            }
+        }
+
+        private void put(Member witness) {
+            var _ = ask(witness).whenComplete((answer, _) -> {
+                LogId last = answer == null || found.isDone() ? null : tally.add(witness.id(), answer);
+                int left = unanswered.decrementAndGet();
+                if (last != null) {
+                    quickest = tally.witnesses();
+                    found.complete(last);
+                } else if (left == 0) {
+                    found.complete(null);
+                } else if (left == spare.size()) {
+                    askSpare();
+                }
+            });
+        }
+    }
+
+    private List<Member> witnesses(Member leader) {
         Roster roster = engine.roster();
-        boolean twoSuffice = roster.majority() == 2
-                && !leader.equals(self)
-                && roster.voters().containsAll(List.of(self, leader));
-        return twoSuffice
-                ? Stream.of(self, leader)
-                : Stream.concat(Stream.of(leader), roster.voters().stream()).distinct();
+        List<Member> voters = roster.voters();
+        if (!voters.contains(leader)) {
+            return Stream.concat(Stream.of(leader), voters.stream()).toList();
+        }
+        return roster.majority() == 2 && !leader.equals(self) && voters.contains(self) ? List.of(self, leader) : voters;
     }
 
     private CompletableFuture<Answer> ask(Member witness) {
@@ -138,8 +204,7 @@ public final class ReadIndex {
         }
         long led = leadership.termLed();
         if (led != 0 && led == applyLag.applied().getTerm()) {
-            List<String> voters =
-                    engine.refreshRoster().voters().stream().map(Member::id).toList();
+            List<String> voters = Lists.transform(engine.refreshRoster().voters(), Member::id);
             Answer answer = new Answer(led, engine.commitIndex(), voters);
             if (engine.term() == led) {
                 return answer;

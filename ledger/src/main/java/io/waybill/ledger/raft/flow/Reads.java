@@ -140,8 +140,8 @@ public final class Reads {
         if ((asking && askedTerm >= term) || !leased.getAsBoolean() || leaps.hasLeapt()) {
             return List.of();
         }
-        List<Group> askers =
-                groups.stream().filter(group -> group.index == UNKNOWN).toList();
+        List<Group> askers = new ArrayList<>(groups);
+        askers.removeIf(group -> group.index != UNKNOWN);
         if (!askers.isEmpty()) {
             asking = true;
             askedTerm = term;

@@ -54,6 +54,7 @@ public final class Sequencer {
     private final Map<Long, RangeSet<Long>> takenBySession = new HashMap<>();
     private final List<Parcel> gathered = new ArrayList<>();
     private final Pacer rounds;
+    private long gatheredBytes;
     private long term;
     private long stalledTerm;
     private long appendedAt;
@@ -108,7 +109,7 @@ public final class Sequencer {
             if (led != term) {
                 term = led;
                 takenBySession.clear();
-                gathered.clear();
+                clearGathered();
             }
             append(List.of());
         }
@@ -156,7 +157,8 @@ public final class Sequencer {
         if (!taken.contains(parcel.number())) {
             taken.add(numberOf(parcel));
             gathered.add(parcel);
-            if (gathered.stream().mapToLong(Parcel::inflatedBytes).sum() >= ROUND_BYTES) {
+            gatheredBytes += parcel.inflatedBytes();
+            if (gatheredBytes >= ROUND_BYTES) {
                 appendGathered();
             }
             rounds.request(parcel.commands().size());
@@ -166,8 +168,13 @@ public final class Sequencer {
     private synchronized void appendGathered() {
         if (!gathered.isEmpty()) {
             append(List.copyOf(gathered));
-            gathered.clear();
+            clearGathered();
         }
+    }
+
+    private void clearGathered() {
+        gathered.clear();
+        gatheredBytes = 0;
     }
 
     private void append(List<Parcel> parcels) {

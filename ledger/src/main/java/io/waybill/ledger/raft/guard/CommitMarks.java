@@ -51,6 +51,7 @@ final class CommitMarks {
     }
 
     private final Resender resender = new Resender();
+    private final Tidier tidier = new Tidier();
     private final BlockingDeque<Lane> free;
     private final AtomicReference<LogId> highest;
 
@@ -110,7 +111,7 @@ final class CommitMarks {
         boolean stored =
                 resender.write(lane.series.location(), lane.series.name(lane.last + 1), Marks.packEntry(highest()));
         if (stored) {
-            lane.series.tidyBelow(++lane.last);
+            tidier.deleteSoon(lane.series.location(), lane.series.namesSupersededBy(++lane.last));
         }
         return stored;
     }

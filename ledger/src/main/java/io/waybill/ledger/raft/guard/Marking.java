@@ -31,10 +31,11 @@ public final class Marking {
     private static final long RETRY_MILLIS = 100;
     private static final long STALL_NANOS = MILLISECONDS.toNanos(2000);
 
-    /** Marks overlap, so that an entry waits for one write and not also for the rest of another. This bounds their rate. */
+    /** Marks overlap, so that an entry waits for one write and not also for the rest of another. The rounds set their rate. */
     private static final int MAX_OVERLAP = CommitMarks.LANES;
 
-    private static final long SPACING_NANOS = CommitGate.GRACE.toNanos();
+    /** Marks count as in use for so long after the last request. */
+    private static final long IN_USE_NANOS = MILLISECONDS.toNanos(100);
 
     /** A failed mark counts for so long. A node that nobody asks again would otherwise never be cleared. */
     private static final long FAILURE_NANOS = MILLISECONDS.toNanos(TIMEOUT_MILLIS);
@@ -43,7 +44,6 @@ public final class Marking {
     private static final class Asked {
         int unanswered;
         LogId highest = new LogId();
-        long nextAt;
     }
 
     private final MachineClock clock;
@@ -59,6 +59,7 @@ public final class Marking {
     private long waitingSince;
     private volatile boolean stalled;
     private volatile long failsUntil;
+    private volatile long inUseUntil;
 
     /** @param fence throws if this cluster may have been replaced */
     public Marking(MachineClock clock, Engine engine, Network network, DiskGuard guard, Marks marks, Runnable fence) {
@@ -69,19 +70,22 @@ public final class Marking {
         this.marks = marks;
         this.fence = fence;
         this.failsUntil = clock.nanoTime();
+        this.inUseUntil = failsUntil;
     }
 
     public void serve(Dispatcher dispatcher) {
         engine.gate().onWait(this::askIfNeeded);
-        dispatcher.answer(
-                Topic.MARK,
-                (_, body) ->
-                        CompletableFuture.supplyAsync(() -> leave(LogIds.read(new Unpacker(body))), Engine.THREADS));
+        dispatcher.answer(Topic.MARK, (_, body) -> beginToLeave(LogIds.read(new Unpacker(body))));
     }
 
     /** Whether entries have waited so long that the leader should append no more, since they are held in memory. */
     public boolean isStalled() {
         return stalled;
+    }
+
+    /** Whether this node leads, and its entries have lately waited for marks. */
+    public boolean isInUse() {
+        return clock.nanoTime() - inUseUntil < 0;
     }
 
     /** Whether this node's disk is trusted, and storage has not just refused its mark. */
@@ -107,13 +111,12 @@ public final class Marking {
         }
     }
 
-    /** While entries wait, it looks again after each grace, since nothing else tells of a voter that stays silent. */
+    /** While entries wait for a voter, it looks again after each grace, since nothing else tells of one that stays silent. */
     private void askIfNeeded() {
         if (engine.gate().needsMarks()) {
             ask();
-        }
-        if (engine.gate().firstWaiting() != 0 && !stalled && !lookingAgain.getAndSet(true)) {
-            CompletableFuture.delayedExecutor(SPACING_NANOS, NANOSECONDS, Engine.THREADS)
+        } else if (engine.gate().firstWaiting() != 0 && !stalled && !lookingAgain.getAndSet(true)) {
+            CompletableFuture.delayedExecutor(CommitGate.GRACE.toNanos(), NANOSECONDS, Engine.THREADS)
                     .execute(() -> {
                         lookingAgain.set(false);
                         askIfNeeded();
@@ -124,23 +127,33 @@ public final class Marking {
     private void ask() {
         engine.gate().wantedMarks().forEach((voter, entry) -> {
             if (mayAsk(voter, entry)) {
-                byte[] request = LogIds.write(entry, new Packer()).pack();
-                var _ = network.call(Peers.member(voter.getEndpoint()), Topic.MARK, request, TIMEOUT_MILLIS)
-                        .whenCompleteAsync((_, failure) -> answered(voter, entry, failure == null), Engine.THREADS);
+                var _ = request(voter, entry).whenComplete((_, failure) -> answered(voter, entry, failure == null));
             }
         });
     }
 
+    private CompletableFuture<byte[]> request(PeerId voter, LogId entry) {
+        return voter.getEndpoint().equals(engine.node().getServerId().getEndpoint())
+                ? beginToLeave(entry)
+                : network.call(
+                        Peers.member(voter.getEndpoint()),
+                        Topic.MARK,
+                        LogIds.write(entry, new Packer()).pack(),
+                        TIMEOUT_MILLIS);
+    }
+
+    private CompletableFuture<byte[]> beginToLeave(LogId entry) {
+        return CompletableFuture.supplyAsync(() -> leave(entry), Engine.THREADS);
+    }
+
     private synchronized boolean mayAsk(PeerId voter, LogId entry) {
         Asked before = asked.computeIfAbsent(voter, _ -> new Asked());
-        boolean may = before.unanswered == 0
-                || (before.unanswered < MAX_OVERLAP
-                        && !LogIds.reaches(before.highest, entry)
-                        && clock.nanoTime() - before.nextAt >= 0);
+        boolean may =
+                before.unanswered == 0 || (before.unanswered < MAX_OVERLAP && !LogIds.reaches(before.highest, entry));
         if (may) {
             before.unanswered++;
             before.highest = entry;
-            before.nextAt = clock.nanoTime() + SPACING_NANOS;
+            inUseUntil = clock.nanoTime() + IN_USE_NANOS;
         }
         return may;
     }

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import com.alipay.sofa.jraft.entity.LogId;
 import io.waybill.ledger.raft.MarkStore;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,7 @@ final class Notes {
 
     private final Supplier<String> owner;
     private final Resender resender = new Resender();
+    private final Tidier tidier = new Tidier();
 
     /** @param owner gives the cluster and the node, as a path */
     Notes(Supplier<String> owner) {
@@ -45,9 +47,9 @@ final class Notes {
         if (!resender.write(last.location, openings(last.location).name(number), NOTE)) {
             return null;
         }
-        openings(last.location).tidyBelow(number);
+        tidier.deleteSoon(last.location, openings(last.location).namesSupersededBy(number));
         if (last.closing != null) {
-            closings(last.location).deleteSoon(last.number);
+            tidier.deleteSoon(last.location, List.of(closings(last.location).name(last.number)));
         }
         return new Last(last.location, number, null);
     }

@@ -3,11 +3,14 @@ package io.waybill.ledger.raft.guard;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.util.concurrent.RateLimiter;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.waybill.ledger.raft.MarkStore;
 import io.waybill.ledger.raft.engine.Engine;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeoutException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,28 +31,27 @@ final class Resender {
         CompletableFuture<Boolean> stored = new CompletableFuture<>();
         for (long wait : WAITS_MILLIS) {
             if (sendings.tryAcquire()) {
-                Engine.THREADS.execute(() -> stored.complete(send(storage, name, content)));
+                var _ = send(storage, name, content).thenAccept(stored::complete);
             }
-            Boolean outcome =
-                    stored.copy().completeOnTimeout(null, wait, MILLISECONDS).join();
-            if (outcome != null) {
-                return outcome;
+            try {
+                return Uninterruptibles.getUninterruptibly(stored, wait, MILLISECONDS);
+            } catch (TimeoutException | ExecutionException _) {
+                // Only the first can happen. A future's own timeout would wake a timer's thread twice for each mark.
             }
         }
         return false;
     }
 
-    private boolean send(MarkStore storage, String name, byte[] content) {
-        try {
-            storage.write(name, content);
-            return true;
-        } catch (RuntimeException e) {
-            if (complaints.tryAcquire()) {
-                LOG.warn("Cannot write the mark {} to storage: {}", name, e.toString());
-            }
-            return false;
-        } finally {
-            sendings.release();
-        }
+    private CompletableFuture<Boolean> send(MarkStore storage, String name, byte[] content) {
+        // Composed, so that a store which throws at once fails in the same way as one that does so later.
+        return CompletableFuture.completedFuture(name)
+                .thenCompose(_ -> storage.beginWrite(name, content, Engine.THREADS))
+                .handle((_, failure) -> {
+                    sendings.release();
+                    if (failure != null && complaints.tryAcquire()) {
+                        LOG.warn("Cannot write the mark {} to storage: {}", name, String.valueOf(failure.getCause()));
+                    }
+                    return failure == null;
+                });
     }
 }

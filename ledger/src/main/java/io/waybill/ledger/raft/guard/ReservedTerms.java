@@ -23,6 +23,7 @@ public final class ReservedTerms {
     private final MarkStore storage;
     private final LongSupplier cluster;
     private final Resender resender = new Resender();
+    private final Tidier tidier = new Tidier();
     private final AtomicLong last = new AtomicLong(BLOCK);
     private final AtomicLong wanted = new AtomicLong();
     private long lastInFirstLocation = BLOCK;
@@ -80,7 +81,7 @@ public final class ReservedTerms {
         Series series = seriesIn(storage);
         boolean stored = resender.write(storage, series.name(number), Longs.toByteArray(number));
         if (stored) {
-            series.tidyBelow(number);
+            tidier.deleteSoon(storage, series.namesSupersededBy(number));
         }
         return stored;
     }

@@ -1,13 +1,9 @@
 package io.waybill.ledger.raft.guard;
 
-import com.google.common.util.concurrent.RateLimiter;
 import io.waybill.ledger.raft.MarkStore;
-import io.waybill.ledger.raft.engine.Engine;
-import java.util.concurrent.Semaphore;
+import java.util.List;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Files in a folder that are numbered from 1 without gaps, of which only the highest matters. A number is written only
@@ -19,9 +15,6 @@ import org.slf4j.LoggerFactory;
  * harm if a late write brings it back, or if it cannot be deleted.
  */
 record Series(MarkStore location, String folder) {
-    private static final Logger LOG = LoggerFactory.getLogger(Series.class);
-    private static final RateLimiter COMPLAINTS = RateLimiter.create(1.0 / 30);
-    private static final Semaphore DELETERS = new Semaphore(64);
     private static final int MAX_BITS = 48;
 
     String name(long number) {
@@ -56,25 +49,8 @@ record Series(MarkStore location, String folder) {
                 .filter(earlier -> Long.bitCount(earlier) > 1);
     }
 
-    /** Starts to delete what a file that storage has confirmed makes needless. */
-    void tidyBelow(long number) {
-        supersededBy(number).forEach(this::deleteSoon);
-    }
-
-    /** Leaves the file if storage has stopped answering deletions. */
-    void deleteSoon(long number) {
-        if (DELETERS.tryAcquire()) {
-            Engine.THREADS.execute(() -> {
-                try {
-                    location.delete(name(number));
-                } catch (RuntimeException e) {
-                    if (COMPLAINTS.tryAcquire()) {
-                        LOG.warn("Cannot delete the mark {} in storage: {}", name(number), e.toString());
-                    }
-                } finally {
-                    DELETERS.release();
-                }
-            });
-        }
+    /** The files that this one makes needless, once storage has confirmed it. */
+    List<String> namesSupersededBy(long number) {
+        return supersededBy(number).mapToObj(this::name).toList();
     }
 }

@@ -20,4 +20,11 @@ class PacerTest {
         assertThat(Pacer.pauseMillis(items, Duration.ofMillis(30), Duration.ofMillis(4)))
                 .isEqualTo(pauseMillis);
     }
+
+    @ParameterizedTest
+    @CsvSource({"0, 0, 2", "6, 0, 6", "35, 0, 15", "35, 4, 19"})
+    void roundsThatWaitForMarksPauseNoLongerThanAMarkTakes(int writeMillis, int extraMillis, int pauseMillis) {
+        assertThat(Pacer.markedPauseMillis(Duration.ofMillis(writeMillis), Duration.ofMillis(extraMillis)))
+                .isEqualTo(pauseMillis);
+    }
 }
