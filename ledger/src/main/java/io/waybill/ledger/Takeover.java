@@ -16,6 +16,11 @@ public final class Takeover {
         return new Command(null, List.of(), List.of(new Edit.Put(KEY, restoreOf(ledger.restoredAtMillis()))));
     }
 
+    /** Whether the ledger was restored, and the operator has yet to give the word for that restore. */
+    public static boolean isAwaited(Ledger ledger) {
+        return ledger.restoredAtMillis() != 0 && !isRecorded(ledger);
+    }
+
     public static boolean isRecorded(Ledger ledger) {
         return isRecorded(ledger.rows(), ledger.restoredAtMillis());
     }

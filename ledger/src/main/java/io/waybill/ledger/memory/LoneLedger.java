@@ -55,6 +55,6 @@ public abstract class LoneLedger implements Ledger {
 
     @Override
     public boolean mayDeleteFiles() {
-        return restoredAtMillis() == 0 || Takeover.isRecorded(this);
+        return !Takeover.isAwaited(this);
     }
 }

@@ -225,7 +225,7 @@ public final class RaftLedger implements Ledger, AutoCloseable {
                 && replication.succession.isWriter()
                 && !replication.succession.keepsFiles()
                 && !replication.upgradeHold.isOwed()
-                && (restoredAtMillis() == 0 || Takeover.isRecorded(this));
+                && !Takeover.isAwaited(this);
     }
 
     /**

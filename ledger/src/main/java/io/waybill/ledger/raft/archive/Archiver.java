@@ -234,9 +234,7 @@ public final class Archiver implements AutoCloseable {
         if (receiptSlots.tryAcquire()) {
             Engine.THREADS.execute(() -> {
                 try {
-                    long filesKeptFrom = ledger.restoredAtMillis() == 0 || Takeover.isRecorded(ledger)
-                            ? BackupHolds.horizon(ledger)
-                            : 0;
+                    long filesKeptFrom = Takeover.isAwaited(ledger) ? 0 : BackupHolds.horizon(ledger);
                     receipts.leave(DataDirectory.name(directory.cluster()), end, filesKeptFrom);
                     announce(progress);
                 } catch (RuntimeException e) {
