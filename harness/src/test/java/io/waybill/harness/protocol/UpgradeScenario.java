@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.HistoryEntry;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
@@ -45,6 +46,10 @@ abstract class UpgradeScenario {
     private static final String TABLES = "/v1/namespaces/db/tables/";
     private static final List<String> NAMES = List.of("v1", "v2", "v3");
     private static final List<String> LIVE_TABLES = List.of("v1", "v2", "v3", "guarded");
+
+    /** Enough commits that a page of the snapshot log becomes a row. */
+    private static final int PAST_A_PAGE = 18;
+
     private static final String TOLD = "told.json";
     private static final String EPOCH = """
             {"spark.sql.streaming.queryId": "query", "spark.sql.streaming.epochId": "7"}""";
@@ -228,14 +233,30 @@ abstract class UpgradeScenario {
                 String repeat = Bodies.append(table, List.of(stored.getLast()));
                 assertThat(admin().post(TABLES + name + "/append", repeat).status())
                         .isEqualTo(422);
-                List<DataFile> more = Lake.files(table, 2);
+                List<HistoryEntry> logged = table.history();
+                List<DataFile> more = Lake.files(table, PAST_A_PAGE);
                 table.newAppend().appendFile(more.getFirst()).commit();
-                succeed(principal("etl").post(TABLES + name + "/append", Bodies.append(table, more.subList(1, 2))));
+                for (DataFile file : more.subList(1, more.size())) {
+                    succeed(principal("etl").post(TABLES + name + "/append", Bodies.append(table, List.of(file))));
+                }
                 Lake.assertHolds(
                         table, Stream.concat(stored.stream(), more.stream()).toList());
+                assertLogHasGrown(name, logged);
             });
         }
         succeed(admin().get("/v1/admin/hashes"));
+    }
+
+    /** A page of history is read from the rows, where the release's entries now lie before this version's. */
+    private void assertLogHasGrown(String name, List<HistoryEntry> before) {
+        List<Long> ids = succeed(admin().get(TABLES + name + "/history?list=snapshot-log&forward=true"))
+                .get("entries")
+                .valueStream()
+                .map(entry -> entry.get("snapshot-id").asLong())
+                .toList();
+        assertThat(ids)
+                .hasSize(before.size() + PAST_A_PAGE)
+                .startsWith(before.stream().map(HistoryEntry::snapshotId).toArray(Long[]::new));
     }
 
     /** Each repeat comes under a new key, as from an engine that has restarted. */

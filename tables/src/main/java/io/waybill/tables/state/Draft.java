@@ -133,7 +133,7 @@ public final class Draft {
         this.baseDefinition = table == null ? null : table.definition();
         this.baseRefs = table == null ? Map.of() : table.refs();
         this.refs = new Refs(baseRefs);
-        this.lineage = new Lineage(tableId, rows, refs, table == null ? RecentSnapshots.NONE : table.recent());
+        this.lineage = new Lineage(tableId, rows, refs, table);
         this.window =
                 new DraftWindow(this, table == null ? null : table.excerpt().get());
         this.definition = baseDefinition;
@@ -360,6 +360,10 @@ public final class Draft {
                 .withRefs(touchedRefs, baseRefs, refs, lastAdded == null ? null : baseOf(lastAdded));
     }
 
+    public boolean adds(long snapshotId) {
+        return added.containsKey(snapshotId);
+    }
+
     /** The nearest ancestor of a new snapshot that it has not added too. Null if there is none, or one between has expired. */
     public @Nullable Long baseOf(SnapshotInfo snapshot) {
         Long id = snapshot.parentId();
@@ -484,7 +488,7 @@ public final class Draft {
                 .map(id -> RowKind.RETIRED.of(tableId).fixed(id).pack())
                 .filter(key -> rows.get(key) != null)
                 .forEach(rows::delete);
-        MissingParents.expire(lineage, landed);
+        lineage.missingParents().expire(landed);
         ExpiredEntries.note(lineage, landed);
         lists.remove(
                 ListKind.SNAPSHOTS, landed.stream().map(Lineage.Landed::ordinal).toList());
@@ -611,7 +615,7 @@ public final class Draft {
                 lists.firstOrdinals(),
                 lists.sizes(),
                 excerpt != null ? excerpt.window() : rule == null ? null : window.carried(rule),
-                lists.inline(refs, definition().metadataDirectory()));
+                lists.inline(refs, lineage.missingParents(), definition().metadataDirectory()));
         VersionInvariants.checkCounters(base, head);
         VersionInvariants.checkRefs(refs, expired);
         rows.put(Head.key(tableId), head.row(tableId));

@@ -159,7 +159,7 @@ final class DraftLists {
 
     /** What the head is to hold, or null if the draft is not packed. The logs must be complete. */
     @Nullable
-    Inline inline(Map<String, SnapshotRef> refs, String directory) {
+    Inline inline(Map<String, SnapshotRef> refs, MissingParents missing, String directory) {
         if (pages == null) {
             return null;
         }
@@ -170,6 +170,7 @@ final class DraftLists {
         return new Inline(
                 main,
                 refs.size() > (main == null ? 0 : 1),
+                missing.filter(),
                 pages.pagedFrom(),
                 pages.open(ListKind.SNAPSHOT_LOG, ""),
                 pages.open(ListKind.METADATA_LOG, directory));

@@ -5,6 +5,7 @@ import com.google.common.collect.EvictingQueue;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Streams;
+import com.google.common.primitives.Longs;
 import io.waybill.tables.Invariant;
 import io.waybill.tables.gzip.Segment;
 import io.waybill.tables.memory.Reservation;
@@ -33,6 +34,9 @@ public final class HistoryList {
     static final HistoryList EMPTY = new HistoryList(null, List.of(), 0, List.of(), 0);
     private static final long BYTES_PER_ORDINAL = 32;
     private static final long BYTES_PER_ENTRY = 64;
+
+    /** So many ids take about as long to search as RocksDB takes to miss one. */
+    private static final int MAX_SEARCHED = 4096;
 
     private final @Nullable UnreadHistory unread;
     private final List<Chunk> chunks;
@@ -124,6 +128,24 @@ public final class HistoryList {
         List<Chunk> all =
                 Stream.concat(front.chunks.stream(), allChunks().stream()).toList();
         return new HistoryList(null, all, Chunk.weigh(all), tail, front.size + size);
+    }
+
+    /** True only if no entry is about a snapshot. It is false too where reading a row would tell sooner. */
+    boolean surelyLacks(long snapshotId) {
+        if (size > MAX_SEARCHED || !isInMemory()) {
+            return false;
+        }
+        for (Entry entry : tail) {
+            if (entry.snapshotId() == snapshotId) {
+                return false;
+            }
+        }
+        for (Chunk chunk : allChunks()) {
+            if (Longs.contains(chunk.snapshotIds(), snapshotId)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     LongStream snapshotIds() {

@@ -11,13 +11,25 @@ import org.jspecify.annotations.Nullable;
  * entries of both logs.
  *
  * @param hasOtherRefs those have rows
+ * @param barred the filter of {@link MissingParents}
  * @param pagedFrom the first version whose log entries are in {@link LogPage}s. Earlier ones have a row each, as do those of a
  *     table's first version, which may be any number
  */
 record Inline(
-        @Nullable SnapshotRef main, boolean hasOtherRefs, long pagedFrom, LogPage snapshotLog, LogPage metadataLog) {
+        @Nullable SnapshotRef main,
+        boolean hasOtherRefs,
+        long barred,
+        long pagedFrom,
+        LogPage snapshotLog,
+        LogPage metadataLog) {
     static Inline read(Unpacker in) {
-        return new Inline(in.flag() ? readRef(in) : null, in.flag(), in.number(), LogPage.read(in), LogPage.read(in));
+        return new Inline(
+                in.flag() ? readRef(in) : null,
+                in.flag(),
+                in.number(),
+                in.number(),
+                LogPage.read(in),
+                LogPage.read(in));
     }
 
     void write(Packer out) {
@@ -27,7 +39,8 @@ record Inline(
             out.flag(isPlain);
             var _ = isPlain ? out.fixed(main.snapshotId()) : out.text(RefJson.of(main));
         }
-        metadataLog.write(snapshotLog.write(out.flag(hasOtherRefs).number(pagedFrom)));
+        metadataLog.write(
+                snapshotLog.write(out.flag(hasOtherRefs).number(barred).number(pagedFrom)));
     }
 
     LogPage page(ListKind log) {

@@ -25,7 +25,12 @@ public final class Lineage {
     /** A draft's own, which follow its rows. Null if only the rows can tell. */
     private final @Nullable Map<String, SnapshotRef> refs;
 
+    /** The snapshots of the version that a draft builds on. */
+    private final @Nullable HistoryList inBase;
+
+    private final MissingParents missingParents;
     private RecentSnapshots recent;
+    private boolean hasAdded;
 
     /**
      * @param serial counts the table's snapshots from 1
@@ -62,15 +67,22 @@ public final class Lineage {
     }
 
     public Lineage(long tableId, Overlay rows) {
-        this(tableId, rows, null, RecentSnapshots.NONE);
+        this(tableId, rows, null, null);
     }
 
     /** For a draft, which must add and expire snapshots through this lineage alone. */
-    Lineage(long tableId, Overlay rows, @Nullable Map<String, SnapshotRef> refs, RecentSnapshots recent) {
+    Lineage(long tableId, Overlay rows, @Nullable Map<String, SnapshotRef> refs, @Nullable TableState base) {
         this.tableId = tableId;
         this.rows = rows;
         this.refs = refs;
-        this.recent = recent;
+        this.recent = base == null ? RecentSnapshots.NONE : base.recent();
+        this.inBase = base == null ? null : base.list(ListKind.SNAPSHOTS);
+        this.missingParents =
+                new MissingParents(this, base == null ? null : base.head().inline());
+    }
+
+    MissingParents missingParents() {
+        return missingParents;
     }
 
     RecentSnapshots recent() {
@@ -94,6 +106,18 @@ public final class Lineage {
         byte[] row = rows.get(key);
         byte[] value = row != null ? row : rows.note(key);
         return value == null ? null : decode(snapshotId, value, row != null);
+    }
+
+    /**
+     * The same for an id that a request brings, which is nearly always new, and would then be looked for in all of the store's
+     * files. It may miss a snapshot of a later version than the draft's base, which such a draft cannot follow anyway.
+     */
+    public @Nullable Landed landedUnlessNew(long snapshotId) {
+        if (hasAdded || inBase == null || !inBase.surelyLacks(snapshotId)) {
+            return landed(snapshotId);
+        }
+        byte[] note = rows.note(key(snapshotId));
+        return note == null ? null : decode(snapshotId, note, false);
     }
 
     private Landed decode(long snapshotId, byte[] value, boolean retained) {
@@ -227,9 +251,9 @@ public final class Lineage {
                 ? run.line
                 : ancestry().lineFor(serial, parentId, ancestry().placeOf(parentId));
         if (line == serial && snapshot.parentId() != null) {
-            MissingParents.keep(this, parentId);
+            missingParents.keep(parentId);
         }
-        MissingParents.requireNone(this, snapshot.id());
+        missingParents.requireNone(snapshot.id());
         out.number(runStart).fixed(run != null ? run.runParentId : parentId).fixed(source);
         boolean appends = snapshot.is(DataOperations.APPEND) && (parent != null || snapshot.parentId() == null);
         out.number(line)
@@ -238,6 +262,7 @@ public final class Lineage {
                 .number(!appends || !isBlind ? serial : parent == null ? 0 : parent.lastNonBlind);
         byte[] row = out.text(principal).pack();
         rows.put(key(snapshot.id()), row);
+        hasAdded = true;
         recent = recent.plus(new RecentSnapshots.Recent(decode(snapshot.id(), row, true), entry, () -> snapshot));
     }
 

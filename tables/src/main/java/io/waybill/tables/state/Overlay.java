@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The edits of one commit, seen on top of those of the undecided commits before it and of the ledger's rows. */
@@ -107,18 +108,24 @@ public final class Overlay {
 
     /** The keys in a range that are committed, and those that this commit or an undecided one puts. Deletions are not heeded. */
     void forEachKeyEverPut(Packer prefix, Consumer<byte[]> visitor) {
-        byte[] from = prefix.pack();
-        byte[] to = prefix.packEnd();
-        committed.scan(from, to, (key, _) -> {
+        scanKeysEverPut(prefix, key -> {
             visitor.accept(key);
             return true;
         });
+    }
+
+    /** The same, but it may stop once the visitor wants no more. */
+    void scanKeysEverPut(Packer prefix, Predicate<byte[]> wantsMore) {
+        byte[] from = prefix.pack();
+        byte[] to = prefix.packEnd();
+        committed.scan(from, to, (key, _) -> wantsMore.test(key));
         for (Edits edits : Iterables.concat(undecided, List.of(own))) {
             for (Edit edit : edits.all()) {
                 if (edit instanceof Edit.Put put
                         && Arrays.compareUnsigned(from, put.key()) <= 0
-                        && Arrays.compareUnsigned(put.key(), to) < 0) {
-                    visitor.accept(put.key());
+                        && Arrays.compareUnsigned(put.key(), to) < 0
+                        && !wantsMore.test(put.key())) {
+                    return;
                 }
             }
         }

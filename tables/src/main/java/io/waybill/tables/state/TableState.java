@@ -69,7 +69,7 @@ public record TableState(
 
     /** Only for looking its heads up. It reads no row for a recent one. */
     public Lineage lineage(Rows rows) {
-        return new Lineage(id, new Overlay(rows, List.of()), refs, recent);
+        return new Lineage(id, new Overlay(rows, List.of()), refs, this);
     }
 
     /** Only to be rendered in a reply. */

@@ -51,7 +51,7 @@ class ResidentStateTest {
     void recentSnapshotsAgreeWithTheRowsThroughCommitsAndExpiries() {
         Random random = new Random(1);
         Overlay rows = new Overlay(ledger.rows(), List.of());
-        Lineage resident = new Lineage(TABLE, rows, null, RecentSnapshots.NONE);
+        Lineage resident = new Lineage(TABLE, rows);
         Lineage stored = new Lineage(TABLE, rows);
         for (long id = 1; id <= 200; id++) {
             Map<String, String> summary = Map.of("operation", "append", "note", "x".repeat(random.nextInt(10_000)));

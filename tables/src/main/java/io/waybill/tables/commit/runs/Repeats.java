@@ -381,7 +381,7 @@ public final class Repeats {
     }
 
     private @Nullable Earlier earlier(Lineage table, Addition addition) {
-        Lineage.Landed landed = addition.source() == null ? null : table.landed(addition.snapshotId());
+        Lineage.Landed landed = addition.source() == null ? null : table.landedUnlessNew(addition.snapshotId());
         if (landed != null) {
             return resent(table, addition, landed);
         }

@@ -70,7 +70,7 @@ public final class ReadableBranches {
             if (head == null) {
                 continue;
             }
-            boolean isNew = !new Lineage(draft.tableId(), draft.lineage().rows().before()).retains(head.id());
+            boolean isNew = draft.adds(head.id());
             SnapshotInfo base = isNew ? draft.lineage().snapshot(draft.baseOf(head)) : head;
             if (!lost.isEmpty()
                     || !Objects.equals(head.schemaId(), schemaOf(draft).schemaId())) {
