@@ -6,10 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Iterables;
+import io.waybill.tables.Refusal;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import org.apache.iceberg.ContentFileParser;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Table;
@@ -96,6 +99,44 @@ class AppendedFilesTest {
         if (status == 200) {
             assertThat(onlyFile().partition().get(0, Integer.class)).isEqualTo(7);
         }
+    }
+
+    /** The catalog has a parser of its own, which must take and refuse what Iceberg's does. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            column-sizes      | {"keys": [2, 1], "values": [9007199254740993, 0]}
+            value-counts      | {"keys": [], "values": []}
+            null-value-counts | {"keys": [1, 77], "values": [-1, 5]}
+            nan-value-counts  | {"keys": [1], "values": [3]}
+            value-counts      | {"keys": [1, 2, 1], "values": [1, 1, 1]}
+            value-counts      | {"keys": [1, 2], "values": [1]}
+            value-counts      | {"keys": [1], "values": [1.5]}
+            value-counts      | {"keys": [1], "values": [null]}
+            value-counts      | {"keys": ["1"], "values": [1]}
+            value-counts      | {"keys": [1], "values": [99999999999999999999]}
+            value-counts      | {"1": 1}
+            value-counts      | 7
+            key-metadata      | "0aFF"
+            key-metadata      | "0aF"
+            split-offsets     | [0]
+            split-offsets     | ["0"]
+            sort-order-id     | 0
+            sort-order-id     | "0"
+            file-format       | "Orc"
+            file-format       | "csv"
+            content           | "DATA"
+            content           | "Data"
+            record-count      | "1"
+            """)
+    void aFieldIsReadAsIcebergReadsIt(String field, String value) {
+        ObjectNode append = appendOf(0, "[]");
+        fileIn(append).set(field, json(value));
+        List<String> icebergs = Refusal.orNone(() -> Refusal.ifInvalid(() -> List.of(
+                ContentFileParser.toJson(ContentFileParser.fromJson(fileIn(append), table.specs()), table.spec()))));
+
+        assertThat(send(append).status()).isEqualTo(icebergs.isEmpty() ? 400 : 200);
+        icebergs.forEach(file ->
+                assertThat(ContentFileParser.toJson(onlyFile(), table.spec())).isEqualTo(file));
     }
 
     @Test

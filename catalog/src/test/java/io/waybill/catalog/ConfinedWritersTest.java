@@ -126,6 +126,15 @@ class ConfinedWritersTest extends OnOneTable {
                 .doesNotContain("redundancies", "sequence-number");
     }
 
+    /** Waybill's Java client asks whether a run has landed by such an append. */
+    @Test
+    void anEntryWithoutAPathIsMalformedAndNotForbidden() {
+        ObjectNode append = TestCatalog.appendOf();
+        append.withArray("data-files").addObject();
+
+        assertGetsNothing(Operation.APPEND, append, 400);
+    }
+
     @Test
     void aForeignFileThatIsMissingIsRefusedLikeOneThatExists() {
         ObjectNode commit = Prepared.append(table, theirs).request();

@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Puts snapshots into drafts: as their writers built them, or built here on the newest parent. */
 public final class Snapshots {
+    /** A list of so many manifests is encoded under the lock, in about the time that it takes to start a thread. */
+    private static final int SHORT_LIST = 64;
+
     private final Manifests manifests;
     private final ManifestMerger merger;
 
@@ -157,7 +160,7 @@ public final class Snapshots {
         if (replaced > 0) {
             retire(draft, snapshot, Delta.without(parentList, list));
         }
-        uploads.put(snapshot.manifestList(), () -> ManifestListWriter.write(formatVersion, snapshot, list));
+        writeList(formatVersion, snapshot, list, uploads);
         return snapshot;
     }
 
@@ -175,8 +178,16 @@ public final class Snapshots {
                 sent.firstRowId(),
                 sent.addedRows(),
                 null);
-        uploads.put(snapshot.manifestList(), () -> ManifestListWriter.write(formatVersion, snapshot, list));
+        writeList(formatVersion, snapshot, list, uploads);
         return snapshot;
+    }
+
+    private static void writeList(int formatVersion, SnapshotInfo snapshot, List<Manifest> list, Uploads uploads) {
+        if (list.size() <= SHORT_LIST) {
+            uploads.put(snapshot.manifestList(), ManifestListWriter.write(formatVersion, snapshot, list));
+        } else {
+            uploads.put(snapshot.manifestList(), () -> ManifestListWriter.write(formatVersion, snapshot, list));
+        }
     }
 
     /** Notes the manifests of its parent that a snapshot does without. */

@@ -5,12 +5,12 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import io.waybill.tables.manifest.AvroFile;
+import io.waybill.tables.manifest.Layout;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.Semaphore;
-import org.apache.avro.Schema;
-import org.apache.avro.io.Decoder;
+import org.apache.avro.io.BinaryDecoder;
 
 /** Finds the columns in which an Avro file has nulls. Avro keeps no statistics, so that takes all of its rows. */
 final class AvroNulls {
@@ -44,39 +44,39 @@ final class AvroNulls {
         return new Footer(header.columns(), search.nulls, header.lacksBounds(), header.isOfDeletes());
     }
 
-    private void read(int column, Schema declared, Decoder in) throws IOException {
+    private void read(int column, Layout declared, BinaryDecoder in) throws IOException {
         checkArgument(++values <= MAX_VALUES, "it has too many values");
-        Schema type = AvroFile.resolve(declared, in);
-        if (type.getType() == Schema.Type.NULL) {
+        Layout type = declared.resolve(in);
+        if (type.isNull()) {
             nulls.set(column);
         } else if (members.containsKey(column)) {
             readMembers(members.get(column), type, in);
         } else {
-            AvroFile.skip(type, in);
+            type.skip(in);
         }
     }
 
-    private void readMembers(List<Integer> columns, Schema type, Decoder in) throws IOException {
-        switch (type.getType()) {
+    private void readMembers(List<Integer> columns, Layout type, BinaryDecoder in) throws IOException {
+        switch (type.type()) {
             case ARRAY -> {
                 for (long left = in.readArrayStart(); left > 0; left = left > 1 ? left - 1 : in.arrayNext()) {
                     if (columns.size() == 1) {
-                        read(columns.getFirst(), type.getElementType(), in);
+                        read(columns.getFirst(), type.element(), in);
                     } else {
                         // A map whose keys are not texts is an array of pairs.
-                        readMembers(columns, type.getElementType(), in);
+                        readMembers(columns, type.element(), in);
                     }
                 }
             }
             case MAP -> {
                 for (long left = in.readMapStart(); left > 0; left = left > 1 ? left - 1 : in.mapNext()) {
                     in.skipString();
-                    read(columns.getLast(), type.getValueType(), in);
+                    read(columns.getLast(), type.element(), in);
                 }
             }
             default -> {
-                for (Schema.Field field : type.getFields()) {
-                    read(columns.get(field.pos()), field.schema(), in);
+                for (int i = 0; i < type.fields(); i++) {
+                    read(columns.get(i), type.field(i), in);
                 }
             }
         }

@@ -4,13 +4,10 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import com.github.benmanes.caffeine.cache.Caffeine;
-import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.collect.Maps;
 import com.google.common.io.ByteStreams;
 import com.google.common.io.Closeables;
 import com.google.common.io.CountingInputStream;
-import com.google.common.reflect.Reflection;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.files.SameBytes;
 import io.waybill.tables.files.StorageException;
@@ -20,26 +17,18 @@ import io.waybill.tables.memory.Reservation;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.io.SequenceInputStream;
 import java.lang.ref.SoftReference;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import org.apache.avro.NameValidator;
-import org.apache.avro.Schema;
 import org.apache.avro.file.DataFileConstants;
-import org.apache.avro.generic.GenericDatumReader;
 import org.apache.avro.io.BinaryDecoder;
-import org.apache.avro.io.Decoder;
 import org.apache.avro.io.DecoderFactory;
-import org.apache.avro.io.Encoder;
-import org.apache.iceberg.avro.Avro;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,7 +36,14 @@ import org.jspecify.annotations.Nullable;
  * reader and writer parse or print the schema for each file, which costs several times more than a few records do.
  */
 public final class AvroFile {
-    private static final int MAX_CACHED_SCHEMA_BYTES = 4 << 20;
+    /** A file of up to this length is held, since hashing it would cost more than its memory. */
+    private static final int HELD_BYTES = 16 << 10;
+
+    /** A field that only Iceberg's Java library puts in a header. */
+    private static final String WRITTEN_IN_JAVA = "iceberg.schema";
+
+    /** A guess, by which a small file's records seldom need a second array. */
+    private static final int INFLATION = 5;
 
     /** How much of a file is read before its size is known. */
     public static final int FETCHED_BYTES = 256 << 10;
@@ -58,41 +54,18 @@ public final class AvroFile {
 
     static final int HEAP_BYTES_PER_RECORD = 100;
 
-    private static final LoadingCache<String, Schema> SCHEMAS = Caffeine.newBuilder()
-            .executor(Runnable::run)
-            .maximumWeight(MAX_CACHED_SCHEMA_BYTES)
-            .weigher((String text, Schema _) -> text.length())
-            .build(text -> new Schema.Parser(NameValidator.NO_VALIDATION)
-                    .setValidateDefaults(false)
-                    .parse(text));
-
-    static {
-        // Iceberg registers its "map" type with Avro as this class loads. A schema parsed sooner would lack it for
-        // good.
-        Reflection.initialize(Avro.class);
-    }
-
     interface RecordReader<T> {
-        T read(Schema schema, Decoder in) throws IOException;
+        T read(Layout record, BinaryDecoder in) throws IOException;
     }
 
     public interface RecordVisitor {
         /** Reads or skips one whole record. */
-        void visit(Schema schema, Decoder in) throws IOException;
+        void visit(Layout record, BinaryDecoder in) throws IOException;
     }
 
     private interface BlockDecoder {
         /** @param afterRecord says that what has been read so far is dropped */
-        void decode(Schema schema, long count, BinaryDecoder in, Runnable afterRecord) throws IOException;
-    }
-
-    interface RecordWriter<T> {
-        void write(T record, Encoder out) throws IOException;
-    }
-
-    interface FieldReader {
-        /** Reads a field's value and returns true, or returns false to have it skipped. */
-        boolean read(String name, Schema type) throws IOException;
+        void decode(Layout record, long count, BinaryDecoder in, Runnable afterRecord) throws IOException;
     }
 
     private final String location;
@@ -101,10 +74,10 @@ public final class AvroFile {
     /** Known at the latest when it has been read once. */
     private volatile long storedBytes;
 
-    private volatile @Nullable Schema schema;
+    private volatile @Nullable WrittenSchema schema;
 
     /** The records of a small file, without the header, which is most of it. */
-    private record Unpacked(Schema schema, List<Block> blocks, long bytes) {}
+    private record Unpacked(WrittenSchema schema, boolean isJavas, List<Block> blocks, long bytes) {}
 
     private static final class ConsumerFailed extends RuntimeException {
         private static final long serialVersionUID = 1;
@@ -131,7 +104,7 @@ public final class AvroFile {
     }
 
     /** A file that has just been written here. Its records need no unpacking if they were few enough to be one block. */
-    static AvroFile written(String location, byte[] file, Schema schema, @Nullable Block only) {
+    static AvroFile written(String location, byte[] file, WrittenSchema schema, @Nullable Block only) {
         if (only == null) {
             return open(location, file);
         }
@@ -140,12 +113,7 @@ public final class AvroFile {
                 location,
                 () -> new ByteArrayInputStream(file),
                 file.length,
-                new Unpacked(schema, List.of(only), only.records.length));
-    }
-
-    /** The one parsed form that all files with this text share. */
-    static Schema schemaOf(byte[] text) {
-        return SCHEMAS.get(new String(text, UTF_8));
+                new Unpacked(schema, false, List.of(only), only.records.length));
     }
 
     /** Reads the start of a file, which is usually all of it. A larger one is read from storage in each pass. */
@@ -155,6 +123,10 @@ public final class AvroFile {
 
     /** The same if its first {@link #FETCHED_BYTES} have been read. */
     public static AvroFile startingWith(byte[] start, String location, Warehouse warehouse) {
+        if (start.length <= HELD_BYTES) {
+            Reservation.take(start.length);
+            return open(location, start);
+        }
         boolean whole = start.length < FETCHED_BYTES;
         // A commit may hold thousands of files, so the collector is free to take these bytes back.
         SoftReference<byte[]> fetched = new SoftReference<>(whole ? start : null);
@@ -189,7 +161,7 @@ public final class AvroFile {
     /** The same records under another schema, which must encode them alike. The file must have been read. */
     AvroFile withSchema(String json) {
         byte[] text = json.getBytes(UTF_8);
-        Schema other = SCHEMAS.get(json);
+        WrittenSchema other = WrittenSchema.of(text);
         try (CountingInputStream file = new CountingInputStream(source.get())) {
             Map<String, byte[]> fields = new AvroStream(file, _ -> true).header();
             fields.put(DataFileConstants.SCHEMA, text);
@@ -199,7 +171,7 @@ public final class AvroFile {
                     location,
                     () -> new SequenceInputStream(new ByteArrayInputStream(header), openFrom(replaced)),
                     storedBytes - replaced + header.length,
-                    unpacked == null ? null : new Unpacked(other, unpacked.blocks, unpacked.bytes));
+                    unpacked == null ? null : new Unpacked(other, unpacked.isJavas, unpacked.blocks, unpacked.bytes));
             changed.schema = other;
             return changed;
         } catch (IOException | IllegalArgumentException e) {
@@ -247,23 +219,22 @@ public final class AvroFile {
                 _ -> {});
     }
 
-    /** Reserves the memory for another reader, which inflates a block at a time. */
-    void reserveLargestBlock() {
-        pass(0, (_, _, in, _) -> in.inputStream().transferTo(OutputStream.nullOutputStream()));
-    }
-
     String location() {
         return location;
     }
 
     /** Of a file that has been read. */
-    Schema schema() {
+    WrittenSchema schema() {
         return requireNonNull(schema);
     }
 
     /** The bytes of its records, if it holds them. */
     long size() {
         return unpacked == null ? Integer.MAX_VALUE : unpacked.bytes;
+    }
+
+    public boolean isWrittenInJava() {
+        return unpacked != null ? unpacked.isJavas : metadata().containsKey(WRITTEN_IN_JAVA);
     }
 
     /** The header's fields, other than the table's schema. */
@@ -306,9 +277,9 @@ public final class AvroFile {
 
     /** Hands on each record as it is read. What the consumer throws is not taken for a fault of the file. */
     <T> void forEach(RecordReader<T> reader, int heapBytesPerByte, Consumer<T> consumer) {
-        pass(heapBytesPerByte, (schema, count, in, afterRecord) -> {
+        pass(heapBytesPerByte, (type, count, in, afterRecord) -> {
             for (long i = 0; i < count; i++) {
-                T record = reader.read(schema, in);
+                T record = reader.read(type, in);
                 try {
                     consumer.accept(record);
                 } catch (RuntimeException e) {
@@ -326,7 +297,7 @@ public final class AvroFile {
                 Reservation.take(heapBytesPerByte * unpacked.bytes);
                 for (Block block : unpacked.blocks) {
                     decoder.decode(
-                            unpacked.schema,
+                            unpacked.schema.layout(),
                             block.count,
                             DecoderFactory.get().binaryDecoder(block.records, null),
                             () -> {});
@@ -336,10 +307,10 @@ public final class AvroFile {
             try (CountingInputStream file = new CountingInputStream(source.get());
                     InflationMeter meter = new InflationMeter(location, heapBytesPerByte)) {
                 AvroStream in = new AvroStream(file, DataFileConstants.SCHEMA::equals);
-                Schema written = schemaOf(in);
-                in.forEachBlock((count, records) -> {
+                WrittenSchema written = schemaOf(in);
+                in.forEachBlock((count, _, records) -> {
                     decoder.decode(
-                            written,
+                            written.layout(),
                             count,
                             DecoderFactory.get().binaryDecoder(meter.watch(records), null),
                             meter::nextRecord);
@@ -362,76 +333,23 @@ public final class AvroFile {
     private static @Nullable Unpacked unpackIfSmall(String location, byte[] file) {
         try {
             AvroStream in = new AvroStream(new ByteArrayInputStream(file), DataFileConstants.SCHEMA::equals);
-            Schema schema = schemaOf(in);
             List<Block> blocks = new ArrayList<>(1);
+            WrittenSchema schema = schemaOf(in);
             AtomicInteger bytes = new AtomicInteger();
-            boolean small = in.forEachBlock((count, records) -> {
-                blocks.add(new Block(count, Content.readUpTo(records, MAX_UNPACKED_BYTES + 1 - bytes.get())));
+            boolean small = in.forEachBlock((count, length, records) -> {
+                int most = MAX_UNPACKED_BYTES + 1 - bytes.get();
+                blocks.add(new Block(count, Content.readUpTo(records, most, INFLATION * Math.clamp(length, 0, most))));
                 return bytes.addAndGet(blocks.getLast().records.length) <= MAX_UNPACKED_BYTES;
             });
             Reservation.take(small ? bytes.get() + (long) HEAP_BYTES_PER_RECORD * blocks.size() : 0);
-            return small ? new Unpacked(schema, blocks, bytes.get()) : null;
+            return small ? new Unpacked(schema, in.hasField(WRITTEN_IN_JAVA), blocks, bytes.get()) : null;
         } catch (IOException | RuntimeException e) {
             throw invalid(location, e);
         }
     }
 
-    private static Schema schemaOf(AvroStream in) {
-        return schemaOf(requireNonNull(in.header().get(DataFileConstants.SCHEMA)));
-    }
-
-    /** Offers each non-null field of a record to the reader, under the name that the spec gives its id. */
-    static void readFields(Schema record, Decoder in, FieldReader reader) throws IOException {
-        List<String> names = WrittenSchema.namesOf(record);
-        for (Schema.Field field : record.getFields()) {
-            Schema type = resolve(field.schema(), in);
-            if (type.getType() != Schema.Type.NULL && !reader.read(names.get(field.pos()), type)) {
-                skip(type, in);
-            }
-        }
-    }
-
-    /** Passes over a value that a reader could read. Avro's own skipping takes negative lengths, and looks into no sized block. */
-    public static void skip(Schema type, Decoder in) throws IOException {
-        switch (type.getType()) {
-            case STRING, BYTES -> skipBytes(in);
-            case UNION -> skip(resolve(type, in), in);
-            case ENUM -> Objects.checkIndex(in.readEnum(), type.getEnumSymbols().size());
-            case RECORD -> {
-                for (Schema.Field field : type.getFields()) {
-                    skip(field.schema(), in);
-                }
-            }
-            case ARRAY -> {
-                for (long left = in.readArrayStart(); left > 0; left = left > 1 ? left - 1 : in.arrayNext()) {
-                    skip(type.getElementType(), in);
-                }
-            }
-            case MAP -> {
-                for (long left = in.readMapStart(); left > 0; left = left > 1 ? left - 1 : in.mapNext()) {
-                    skipBytes(in);
-                    skip(type.getValueType(), in);
-                }
-            }
-            default -> GenericDatumReader.skip(type, in);
-        }
-    }
-
-    private static void skipBytes(Decoder in) throws IOException {
-        int length = Math.toIntExact(in.readLong());
-        checkArgument(length >= 0, "a value has a negative length");
-        in.skipFixed(length);
-    }
-
-    /** The branch that a union takes at this point. */
-    public static Schema resolve(Schema type, Decoder in) throws IOException {
-        return type.isUnion() ? type.getTypes().get(in.readIndex()) : type;
-    }
-
-    static <T> byte[] write(byte[] schema, Map<String, String> metadata, List<T> records, RecordWriter<T> writer) {
-        AvroWriter<T> out = new AvroWriter<>(writer);
-        records.forEach(out::append);
-        return out.finish(schema, metadata);
+    private static WrittenSchema schemaOf(AvroStream in) {
+        return WrittenSchema.of(requireNonNull(in.header().get(DataFileConstants.SCHEMA)));
     }
 
     private static Refusal invalid(String location, Throwable cause) {

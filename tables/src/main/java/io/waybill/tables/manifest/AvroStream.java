@@ -3,6 +3,7 @@ package io.waybill.tables.manifest;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Ascii;
 import com.google.common.io.ByteStreams;
 import com.google.common.primitives.Ints;
 import java.io.FilterInputStream;
@@ -10,8 +11,10 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.PushbackInputStream;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.zip.CRC32;
@@ -29,16 +32,18 @@ import org.apache.commons.compress.compressors.zstandard.ZstdCompressorInputStre
 final class AvroStream {
     private static final int MAX_HEADER_FIELDS = 1000;
     private static final int MAX_HEADER_VALUE_BYTES = 1 << 20;
+    private static final int LONGEST_KNOWN_NAME = 100;
     private static final int SNAPPY_WINDOW_BYTES = 64 << 10;
 
     private final PushbackInputStream file;
     private final Decoder framing;
     private final Map<String, byte[]> header = new HashMap<>();
+    private final List<String> names = new ArrayList<>();
     private final byte[] syncMarker;
 
     interface BlockReader {
         /** Returns whether to go on to the next block. */
-        boolean read(long count, InputStream records) throws IOException;
+        boolean read(long count, long storedBytes, InputStream records) throws IOException;
     }
 
     /** @param wanted the fields of the header to keep, which also holds the table's whole schema */
@@ -52,6 +57,7 @@ final class AvroStream {
         for (long left = framing.readMapStart(); left > 0; left = left > 1 ? left - 1 : framing.mapNext()) {
             checkArgument(++fields <= MAX_HEADER_FIELDS, "its header has over %s fields", MAX_HEADER_FIELDS);
             String name = new String(readBytes(), UTF_8);
+            names.add(Ascii.truncate(name, LONGEST_KNOWN_NAME, ""));
             if (name.equals(DataFileConstants.CODEC) || wanted.test(name)) {
                 header.put(name, readBytes());
             } else {
@@ -65,6 +71,11 @@ final class AvroStream {
 
     Map<String, byte[]> header() {
         return header;
+    }
+
+    /** Whether it was wanted or not. */
+    boolean hasField(String name) {
+        return names.contains(name);
     }
 
     /** Returns whether the reader went on to the end. */
@@ -85,7 +96,7 @@ final class AvroStream {
             };
             try (CheckedInputStream records =
                     new CheckedInputStream(decompress(codec, stored, Math.clamp(length, 1, 8192)), new CRC32())) {
-                if (!reader.read(count, records)) {
+                if (!reader.read(count, length, records)) {
                     return false;
                 }
                 if (codec.equals(DataFileConstants.SNAPPY_CODEC)) {

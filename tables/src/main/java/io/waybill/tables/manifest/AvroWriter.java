@@ -20,33 +20,25 @@ import java.util.zip.Deflater;
 import java.util.zip.DeflaterOutputStream;
 import org.apache.avro.file.DataFileConstants;
 import org.apache.avro.io.BinaryData;
-import org.apache.avro.io.Encoder;
-import org.apache.avro.io.EncoderFactory;
 import org.apache.iceberg.util.JsonUtil;
 import org.jspecify.annotations.Nullable;
 
 /** Writes Avro's container format in memory. It compresses records as they come, so that they need not be kept. */
-final class AvroWriter<T> {
+final class AvroWriter {
     /** Below this the header outweighs the records, and each reader would set up an inflater for little. */
     private static final int MIN_DEFLATED_BYTES = 1024;
 
     private static final byte[] SYNC = "waybill-avro-v01".getBytes(UTF_8);
 
-    /** Most files have one record, or a few short ones. */
-    private static final int BUFFER_BYTES = 512;
-
-    private static final EncoderFactory ENCODERS = new EncoderFactory().configureBufferSize(BUFFER_BYTES);
-
-    private final AvroFile.RecordWriter<T> writer;
-    private final ByteArrayOutputStream block = new ByteArrayOutputStream(BUFFER_BYTES);
-    private final Encoder records = ENCODERS.binaryEncoder(block, null);
+    private final AvroBuffer records;
     private final List<byte[]> sealed = new ArrayList<>();
     private AvroFile.@Nullable Block onlyBlock;
     private int count;
     private boolean deflated;
 
-    AvroWriter(AvroFile.RecordWriter<T> writer) {
-        this.writer = writer;
+    /** @param expectedBytes of all the records */
+    AvroWriter(long expectedBytes) {
+        this.records = new AvroBuffer(Math.clamp(expectedBytes, 0, Content.PIECE_BYTES));
     }
 
     /** A schema's text for a header. Iceberg's descriptions of the fields are much of a small file, and nothing reads them. */
@@ -63,35 +55,33 @@ final class AvroWriter<T> {
         json.forEach(AvroWriter::removeDescriptions);
     }
 
-    void append(T record) {
-        try {
-            writer.write(record, records);
-            count++;
-            if (block.size() >= Content.PIECE_BYTES) {
-                seal();
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+    /** Where the next record is to be written. */
+    AvroBuffer records() {
+        return records;
+    }
+
+    void endRecord() {
+        count++;
+        if (records.bytesBuffered() >= Content.PIECE_BYTES) {
+            seal();
         }
     }
 
     byte[] finish(byte[] schema, Map<String, String> metadata) {
-        try {
-            if (count > 0) {
-                seal();
-            }
-            String codec = deflated ? DataFileConstants.DEFLATE_CODEC : DataFileConstants.NULL_CODEC;
-            Map<String, byte[]> fields = new LinkedHashMap<>();
-            fields.put(DataFileConstants.SCHEMA, schema);
-            fields.put(DataFileConstants.CODEC, codec.getBytes(UTF_8));
-            metadata.forEach((name, value) -> fields.put(name, value.getBytes(UTF_8)));
-            List<byte[]> pieces = header(fields);
-            pieces.add(SYNC);
-            pieces.addAll(sealed);
-            return Content.of(pieces).bytes();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+        if (count > 0) {
+            seal();
         }
+        String codec = deflated ? DataFileConstants.DEFLATE_CODEC : DataFileConstants.NULL_CODEC;
+        Map<String, byte[]> fields = new LinkedHashMap<>();
+        fields.put(DataFileConstants.SCHEMA, schema);
+        fields.put(DataFileConstants.CODEC, codec.getBytes(UTF_8));
+        for (var field : metadata.entrySet()) {
+            fields.put(field.getKey(), field.getValue().getBytes(UTF_8));
+        }
+        List<byte[]> pieces = header(fields);
+        pieces.add(SYNC);
+        pieces.addAll(sealed);
+        return Content.of(pieces).bytes();
     }
 
     /** The records of a finished file, if they are one small block. */
@@ -104,11 +94,13 @@ final class AvroWriter<T> {
         List<byte[]> pieces = new ArrayList<>(4 * fields.size() + 8);
         pieces.add(DataFileConstants.MAGIC);
         pieces.add(number(fields.size()));
-        fields.forEach((name, value) -> {
-            Reservation.take(2L * value.length);
-            addSized(pieces, name.getBytes(UTF_8));
-            addSized(pieces, value);
-        });
+        long bytes = 0;
+        for (var field : fields.entrySet()) {
+            addSized(pieces, field.getKey().getBytes(UTF_8));
+            addSized(pieces, field.getValue());
+            bytes += field.getValue().length;
+        }
+        Reservation.take(2 * bytes);
         pieces.add(number(0));
         return pieces;
     }
@@ -123,9 +115,8 @@ final class AvroWriter<T> {
         return Arrays.copyOf(encoded, BinaryData.encodeInt(value, encoded, 0));
     }
 
-    private void seal() throws IOException {
-        records.flush();
-        byte[] plain = block.toByteArray();
+    private void seal() {
+        byte[] plain = records.take();
         deflated |= plain.length >= MIN_DEFLATED_BYTES;
         byte[] stored = deflated ? deflate(plain) : plain;
         onlyBlock = sealed.isEmpty() && plain.length <= AvroFile.MAX_UNPACKED_BYTES
@@ -135,11 +126,11 @@ final class AvroWriter<T> {
         addSized(sealed, stored);
         sealed.add(SYNC);
         Reservation.take(2L * stored.length);
-        block.reset();
+
         count = 0;
     }
 
-    private static byte[] deflate(byte[] plain) throws IOException {
+    private static byte[] deflate(byte[] plain) {
         if (plain.length <= QuickDeflater.MAX_BYTES) {
             return QuickDeflater.deflateWhole(plain);
         }
@@ -147,6 +138,8 @@ final class AvroWriter<T> {
         try (Deflater deflater = new Deflater(Deflater.BEST_SPEED, true);
                 OutputStream out = new DeflaterOutputStream(stored, deflater, 8192)) {
             out.write(plain);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
         return stored.toByteArray();
     }

@@ -1,17 +1,14 @@
 package io.waybill.tables.manifest;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import io.waybill.tables.Refusal;
 import io.waybill.tables.state.Definition;
 import java.nio.ByteBuffer;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
@@ -19,25 +16,15 @@ import org.apache.iceberg.FileContent;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.StructLike;
-import org.apache.iceberg.data.GenericRecord;
-import org.apache.iceberg.types.Types.NestedField;
 import org.jspecify.annotations.Nullable;
 
 /** Shows a file from a manifest to Iceberg's evaluators. Iceberg's own reader hides deleted entries, and is slow to start. */
 public abstract sealed class DecodedFile<F> implements ContentFile<F> {
-    private static final List<NestedField> STATISTICS = List.of(
-            DataFile.COLUMN_SIZES,
-            DataFile.VALUE_COUNTS,
-            DataFile.NULL_VALUE_COUNTS,
-            DataFile.NAN_VALUE_COUNTS,
-            DataFile.LOWER_BOUNDS,
-            DataFile.UPPER_BOUNDS);
-
-    private final GenericRecord fields;
-    private final FileEntry entry;
+    final FileFields fields;
+    private final @Nullable FileEntry entry;
     private final int specId;
 
-    private DecodedFile(GenericRecord fields, FileEntry entry, int specId) {
+    private DecodedFile(FileFields fields, @Nullable FileEntry entry, int specId) {
         this.fields = fields;
         this.entry = entry;
         this.specId = specId;
@@ -56,7 +43,7 @@ public abstract sealed class DecodedFile<F> implements ContentFile<F> {
         if (files.entries().stream().anyMatch(wanted)) {
             files.forEach(live -> {
                 if (wanted.test(live.entry())) {
-                    consumer.accept(live.entry(), of((GenericRecord) live.file(), live.entry(), spec.specId()));
+                    consumer.accept(live.entry(), of(live.file(), live.entry(), spec.specId()));
                 }
             });
         }
@@ -70,41 +57,23 @@ public abstract sealed class DecodedFile<F> implements ContentFile<F> {
         return spec;
     }
 
+    /** A file that is in no manifest yet. */
+    public static DataFile ofNew(FileFields fields, int specId) {
+        return new Data(fields, null, specId);
+    }
+
     /** Of a file that {@link #forEach} gave. */
     public static FileEntry entryOf(ContentFile<?> file) {
-        return ((DecodedFile<?>) file).entry;
+        return requireNonNull(((DecodedFile<?>) file).entry);
     }
 
     /** About how much memory it takes. */
     public long heapBytes() {
-        return heapBytes(fields);
+        return fields.heapBytes();
     }
 
-    private static long heapBytes(@Nullable Object value) {
-        return switch (value) {
-            case null -> 8;
-            case ByteBuffer bytes -> 80L + bytes.capacity();
-            case byte[] bytes -> 24L + bytes.length;
-            case CharSequence text -> 48 + 2L * text.length();
-            case Map<?, ?> map -> 48L * map.size() + heapBytes(map.keySet()) + heapBytes(map.values());
-            case Collection<?> items ->
-                48 + items.stream().mapToLong(it -> heapBytes(it)).sum();
-            case StructLike struct ->
-                48
-                        + IntStream.range(0, struct.size())
-                                .mapToLong(i -> heapBytes(struct.get(i, Object.class)))
-                                .sum();
-            default -> 24;
-        };
-    }
-
-    private static ContentFile<?> of(GenericRecord fields, FileEntry entry, int specId) {
-        return entry.isData() ? new Data(fields, entry, specId) : new Deletes(fields, entry, specId);
-    }
-
-    @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals"})
-    <T> @Nullable T get(NestedField field) {
-        return (T) fields.getField(field.name());
+    private static ContentFile<?> of(FileFields fields, @Nullable FileEntry entry, int specId) {
+        return entry == null || entry.isData() ? new Data(fields, entry, specId) : new Deletes(fields, entry, specId);
     }
 
     @Override
@@ -116,9 +85,7 @@ public abstract sealed class DecodedFile<F> implements ContentFile<F> {
     @Override
     @SuppressWarnings("unchecked")
     public F copyWithoutStats() {
-        GenericRecord bare = fields.copy();
-        STATISTICS.forEach(field -> bare.setField(field.name(), null));
-        return (F) of(bare, entry, specId);
+        return (F) of(fields.withoutStatistics(), entry, specId);
     }
 
     @Override
@@ -133,110 +100,109 @@ public abstract sealed class DecodedFile<F> implements ContentFile<F> {
 
     @Override
     public FileContent content() {
-        return FileContent.fromId(requireNonNullElse(get(DataFile.CONTENT), FileContent.DATA.id()));
+        return FileContent.fromId(fields.content);
     }
 
     @Override
     @Deprecated
     public CharSequence path() {
-        return entry.path();
+        return fields.path;
     }
 
     @Override
-    public Long dataSequenceNumber() {
-        return entry.effectiveSequenceNumber();
+    public @Nullable Long dataSequenceNumber() {
+        return entry == null ? null : entry.effectiveSequenceNumber();
     }
 
     @Override
     public FileFormat format() {
-        return FileFormat.fromString(
-                requireNonNull(this.<Object>get(DataFile.FILE_FORMAT)).toString());
+        return FileFormat.fromString(fields.format);
     }
 
     @Override
     public StructLike partition() {
-        return fields.get(ManifestFormat.PARTITION, StructLike.class);
+        return fields.partition;
     }
 
     @Override
     public long recordCount() {
-        return LiveFile.recordCount(fields);
+        return fields.recordCount;
     }
 
     @Override
     public long fileSizeInBytes() {
-        return requireNonNull(this.<Long>get(DataFile.FILE_SIZE));
+        return fields.sizeInBytes;
     }
 
     @Override
     public @Nullable Map<Integer, Long> columnSizes() {
-        return get(DataFile.COLUMN_SIZES);
+        return Statistic.counts(fields.columnSizes);
     }
 
     @Override
     public @Nullable Map<Integer, Long> valueCounts() {
-        return get(DataFile.VALUE_COUNTS);
+        return Statistic.counts(fields.valueCounts);
     }
 
     @Override
     public @Nullable Map<Integer, Long> nullValueCounts() {
-        return get(DataFile.NULL_VALUE_COUNTS);
+        return Statistic.counts(fields.nullCounts);
     }
 
     @Override
     public @Nullable Map<Integer, Long> nanValueCounts() {
-        return get(DataFile.NAN_VALUE_COUNTS);
+        return Statistic.counts(fields.nanCounts);
     }
 
     @Override
     public @Nullable Map<Integer, ByteBuffer> lowerBounds() {
-        return get(DataFile.LOWER_BOUNDS);
+        return Statistic.bounds(fields.lowerBounds);
     }
 
     @Override
     public @Nullable Map<Integer, ByteBuffer> upperBounds() {
-        return get(DataFile.UPPER_BOUNDS);
+        return Statistic.bounds(fields.upperBounds);
     }
 
     @Override
     public @Nullable ByteBuffer keyMetadata() {
-        return get(DataFile.KEY_METADATA);
+        return fields.keyMetadata == null ? null : ByteBuffer.wrap(fields.keyMetadata);
     }
 
     @Override
     public @Nullable List<Long> splitOffsets() {
-        return get(DataFile.SPLIT_OFFSETS);
+        return fields.splitOffsets;
     }
 
     @Override
     public @Nullable List<Integer> equalityFieldIds() {
-        return get(DataFile.EQUALITY_IDS);
+        return fields.equalityIds;
     }
 
     private static final class Data extends DecodedFile<DataFile> implements DataFile {
-        Data(GenericRecord fields, FileEntry entry, int specId) {
+        Data(FileFields fields, @Nullable FileEntry entry, int specId) {
             super(fields, entry, specId);
         }
     }
 
     private static final class Deletes extends DecodedFile<DeleteFile> implements DeleteFile {
-        Deletes(GenericRecord fields, FileEntry entry, int specId) {
+        Deletes(FileFields fields, @Nullable FileEntry entry, int specId) {
             super(fields, entry, specId);
         }
 
         @Override
         public @Nullable String referencedDataFile() {
-            return get(DataFile.REFERENCED_DATA_FILE);
+            return fields.referencedFile;
         }
 
         @Override
         public @Nullable Long contentOffset() {
-            return get(DataFile.CONTENT_OFFSET);
+            return fields.contentOffset;
         }
 
         @Override
         public @Nullable Long contentSizeInBytes() {
-            return get(DataFile.CONTENT_SIZE);
+            return fields.contentSizeInBytes;
         }
     }
 }

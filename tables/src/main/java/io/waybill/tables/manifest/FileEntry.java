@@ -13,12 +13,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.apache.avro.Schema;
-import org.apache.avro.io.Decoder;
+import org.apache.avro.io.BinaryDecoder;
 import org.apache.iceberg.FileContent;
 import org.jspecify.annotations.Nullable;
 
@@ -30,11 +28,6 @@ public final class FileEntry {
 
     /** With the sets that it is put in, and the note that a commit writes of it. */
     private static final int HEAP_BYTES = 500;
-
-    private static final List<String> ROW_FORMATS = List.of("parquet", "avro", "orc");
-
-    /** A field that only Iceberg's Java library puts in a header. */
-    public static final String WRITTEN_IN_JAVA = "iceberg.schema";
 
     private int status;
     private long snapshotId;
@@ -74,7 +67,11 @@ public final class FileEntry {
         } catch (Refusal _) {
             return readAll(manifest, file, false);
         }
-        if (javas.stream().noneMatch(entry -> entry.hasFixedValue)) {
+        boolean hasFixedValue = false;
+        for (FileEntry entry : javas) {
+            hasFixedValue |= entry.hasFixedValue;
+        }
+        if (!hasFixedValue) {
             return javas;
         }
         List<FileEntry> plain = Refusal.orNone(() -> readAll(manifest, file, false));
@@ -85,10 +82,12 @@ public final class FileEntry {
     static <T> List<T> select(Manifest manifest, AvroFile file, Function<FileEntry, @Nullable T> selector) {
         Function<Boolean, List<T>> selection = fixedHasLength -> {
             List<T> selected = new ArrayList<>();
-            file.forEach(
-                    (schema, in) -> read(manifest, fixedHasLength, schema, in),
-                    0,
-                    entry -> Optional.<T>ofNullable(selector.apply(entry)).ifPresent(selected::add));
+            file.forEach((record, in) -> read(manifest, fixedHasLength, record, in), 0, entry -> {
+                T value = selector.apply(entry);
+                if (value != null) {
+                    selected.add(value);
+                }
+            });
             return selected;
         };
         try {
@@ -101,12 +100,12 @@ public final class FileEntry {
     /** Shows a visitor the entries that {@link #select} would, in fixed memory. A first pass finds how they are read. */
     public static void forEach(Manifest manifest, AvroFile file, Consumer<FileEntry> visitor) {
         try {
-            file.forEach((schema, in) -> read(manifest, true, schema, in), 0, _ -> {});
+            file.forEach((record, in) -> read(manifest, true, record, in), 0, _ -> {});
         } catch (Refusal _) {
-            file.forEach((schema, in) -> read(manifest, false, schema, in), 0, visitor);
+            file.forEach((record, in) -> read(manifest, false, record, in), 0, visitor);
             return;
         }
-        file.forEach((schema, in) -> read(manifest, true, schema, in), 0, visitor);
+        file.forEach((record, in) -> read(manifest, true, record, in), 0, visitor);
     }
 
     /**
@@ -122,14 +121,14 @@ public final class FileEntry {
         if (manifest.countsRowsOf(javas) != manifest.countsRowsOf(plain)) {
             return manifest.countsRowsOf(javas) ? javas : plain;
         }
-        List<FileEntry> likelier = file.metadata().containsKey(WRITTEN_IN_JAVA) ? javas : plain;
+        List<FileEntry> likelier = file.isWrittenInJava() ? javas : plain;
         likelier.forEach(entry -> entry.ambiguous = true);
         return likelier;
     }
 
     private static List<FileEntry> readAll(Manifest manifest, AvroFile file, boolean fixedHasLength) {
-        List<FileEntry> entries = file.skim((schema, in) -> {
-            FileEntry entry = read(manifest, fixedHasLength, schema, in);
+        List<FileEntry> entries = file.skim((record, in) -> {
+            FileEntry entry = read(manifest, fixedHasLength, record, in);
             Reservation.take(HEAP_BYTES + 2L * entry.path.length());
             return entry;
         });
@@ -168,7 +167,7 @@ public final class FileEntry {
         for (boolean fixedHasLength : List.of(true, false)) {
             Hasher paths = Hashing.murmur3_128().newHasher();
             try {
-                file.forEach((schema, in) -> read(manifest, fixedHasLength, schema, in), 0, entry -> {
+                file.forEach((record, in) -> read(manifest, fixedHasLength, record, in), 0, entry -> {
                     paths.putInt(entry.status).putUnencodedChars(entry.path).putChar('\n');
                     hasFixedValue.compareAndSet(false, entry.hasFixedValue);
                 });
@@ -184,13 +183,18 @@ public final class FileEntry {
             throw Refusal.badRequest("Cannot tell which files " + manifest.path() + " names");
         }
         boolean fixedHasLength = readings.containsValue(true);
-        file.forEach((schema, in) -> read(manifest, fixedHasLength, schema, in), 0, visitor);
+        file.forEach((record, in) -> read(manifest, fixedHasLength, record, in), 0, visitor);
     }
 
-    private static FileEntry read(Manifest manifest, boolean fixedHasLength, Schema schema, Decoder in)
+    private static FileEntry read(Manifest manifest, boolean fixedHasLength, Layout record, BinaryDecoder in)
             throws IOException {
         FileEntry entry = new FileEntry(manifest, fixedHasLength);
-        AvroFile.readFields(schema, in, (name, type) -> entry.readField(name, type, in));
+        for (int i = 0; i < record.fields(); i++) {
+            Layout type = record.field(i).resolve(in);
+            if (!type.isNull()) {
+                entry.readField(record.id(i), type, in);
+            }
+        }
         checkArgument(!entry.path.isEmpty(), "an entry has no file_path");
         // Readers ignore an offset on anything but a Puffin file.
         entry.isVector &= !entry.holdsRows;
@@ -337,7 +341,7 @@ public final class FileEntry {
     }
 
     public static boolean isRowFormat(String format) {
-        return ROW_FORMATS.stream().anyMatch(format::equalsIgnoreCase);
+        return format.equalsIgnoreCase("PARQUET") || format.equalsIgnoreCase("AVRO") || format.equalsIgnoreCase("ORC");
     }
 
     /** Whether its manifest writes fixed values as Iceberg's Java library does, or has none. */
@@ -345,58 +349,54 @@ public final class FileEntry {
         return fixedHasLength;
     }
 
-    private boolean readField(String name, Schema type, Decoder in) throws IOException {
-        switch (name) {
-            case "status" -> status = in.readInt();
-            case "snapshot_id" -> snapshotId = in.readLong();
-            case "sequence_number" -> dataSequenceNumber = in.readLong();
-            case "file_sequence_number" -> fileSequenceNumber = in.readLong();
-            case "data_file" ->
-                AvroFile.readFields(type, in, (inner, innerType) -> readFileField(inner, innerType, in));
-            default -> {
-                return false;
+    private void readField(int id, Layout type, BinaryDecoder in) throws IOException {
+        switch (id) {
+            case FieldIds.STATUS -> status = in.readInt();
+            case FieldIds.SNAPSHOT_ID -> snapshotId = in.readLong();
+            case FieldIds.DATA_SEQUENCE_NUMBER -> dataSequenceNumber = in.readLong();
+            case FieldIds.FILE_SEQUENCE_NUMBER -> fileSequenceNumber = in.readLong();
+            case FieldIds.DATA_FILE -> {
+                for (int i = 0; i < type.fields(); i++) {
+                    Layout inner = type.field(i).resolve(in);
+                    if (!inner.isNull()) {
+                        readFileField(type.id(i), inner, in);
+                    }
+                }
             }
+            default -> type.skip(in);
         }
-        return true;
     }
 
-    private boolean readFileField(String name, Schema type, Decoder in) throws IOException {
-        switch (name) {
-            case "partition" -> {
+    private void readFileField(int id, Layout type, BinaryDecoder in) throws IOException {
+        switch (id) {
+            case FieldIds.PARTITION -> {
                 PartitionRanges ranges = new PartitionRanges(manifest.partitions(), fixedHasLength);
                 ranges.read(type, in);
                 inListedRanges = ranges.cover();
                 partitionHash = 65_599 * manifest.partitionSpecId() + ranges.hash();
                 hasFixedValue = ranges.sawFixed();
             }
-            case "key_metadata" -> {
+            case FieldIds.KEY_METADATA -> {
                 encrypted = true;
-                return false;
+                type.skip(in);
             }
-            case "file_size_in_bytes" -> sizeInBytes = in.readLong();
-            case "content_size_in_bytes" -> contentSizeInBytes = in.readLong();
-            case "content" -> content = in.readInt();
-            case "file_format" ->
-                holdsRows = isRowFormat(
-                        type.getType() == Schema.Type.ENUM
-                                ? type.getEnumSymbols().get(in.readEnum())
-                                : in.readString());
-            case "sort_order_id" -> sortOrderId = in.readInt();
-            case "file_path" -> path = in.readString();
-            case "referenced_data_file" -> referencedFile = in.readString();
-            case "content_offset" -> {
+            case FieldIds.FILE_SIZE -> sizeInBytes = in.readLong();
+            case FieldIds.CONTENT_SIZE -> contentSizeInBytes = in.readLong();
+            case FieldIds.CONTENT -> content = in.readInt();
+            case FieldIds.FILE_FORMAT -> holdsRows = isRowFormat(type.readText(in));
+            case FieldIds.SORT_ORDER_ID -> sortOrderId = in.readInt();
+            case FieldIds.FILE_PATH -> path = in.readString();
+            case FieldIds.REFERENCED_FILE -> referencedFile = in.readString();
+            case FieldIds.CONTENT_OFFSET -> {
                 contentOffset = in.readLong();
                 isVector = true;
             }
-            case "record_count" -> recordCount = in.readLong();
-            case "first_row_id" -> {
+            case FieldIds.RECORD_COUNT -> recordCount = in.readLong();
+            case FieldIds.FIRST_ROW_ID -> {
                 firstRowId = in.readLong();
                 hasRowId = firstRowId >= 0;
             }
-            default -> {
-                return false;
-            }
+            default -> type.skip(in);
         }
-        return true;
     }
 }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.ManifestFile.PartitionFieldSummary;
 import org.jspecify.annotations.Nullable;
 
 /** One entry of a manifest list. Iceberg's own class cannot be built or renumbered from outside its package. */
@@ -40,13 +41,12 @@ public record Manifest(
 
     /** A writer's manifest without the numbers that its list gave it, which may be those of an earlier attempt. */
     public Manifest unnumbered(List<FileEntry> entries) {
-        long least = entries.stream()
-                .filter(FileEntry::isLive)
-                .map(FileEntry::dataSequenceNumber)
-                .filter(Objects::nonNull)
-                .min(Long::compare)
-                .orElse(UNASSIGNED);
-        return with(path, length, snapshotId, UNASSIGNED, least, firstRowId);
+        Long least = null;
+        for (FileEntry entry : entries) {
+            Long stated = entry.isLive() ? entry.dataSequenceNumber() : null;
+            least = least == null || (stated != null && stated < least) ? stated : least;
+        }
+        return with(path, length, snapshotId, UNASSIGNED, requireNonNullElse(least, UNASSIGNED), firstRowId);
     }
 
     /**
@@ -54,15 +54,23 @@ public record Manifest(
      * Readers skip a manifest by these, and writers drop manifests and delete files by them.
      */
     public Manifest measured(List<FileEntry> entries, long fileLength) {
-        List<FileEntry> live = entries.stream().filter(FileEntry::isLive).toList();
-        boolean certain = entries.stream().noneMatch(FileEntry::isAmbiguous);
+        long least = minSequenceNumber;
+        boolean certain = true;
+        boolean inRanges = true;
+        for (FileEntry entry : entries) {
+            certain &= !entry.isAmbiguous();
+            if (entry.isLive()) {
+                least = Math.min(least, entry.effectiveSequenceNumber());
+                inRanges &= entry.isInListedRanges();
+            }
+        }
         return new Manifest(
                 path,
                 fileLength,
                 partitionSpecId,
                 content,
                 sequenceNumber,
-                live.stream().mapToLong(FileEntry::effectiveSequenceNumber).reduce(minSequenceNumber, Math::min),
+                least,
                 snapshotId,
                 files(entries, FileEntry.ADDED, addedFilesCount),
                 files(entries, FileEntry.EXISTING, existingFilesCount),
@@ -70,7 +78,7 @@ public record Manifest(
                 certain ? rows(entries, FileEntry.ADDED, addedRowsCount) : addedRowsCount,
                 certain ? rows(entries, FileEntry.EXISTING, existingRowsCount) : existingRowsCount,
                 certain ? rows(entries, FileEntry.DELETED, deletedRowsCount) : deletedRowsCount,
-                live.stream().allMatch(FileEntry::isInListedRanges) ? partitions : null,
+                inRanges ? partitions : null,
                 keyMetadata,
                 firstRowId);
     }
@@ -84,18 +92,19 @@ public record Manifest(
 
     /** A count that the list leaves out stays out. */
     private static @Nullable Integer files(List<FileEntry> entries, int status, @Nullable Integer listed) {
-        return listed == null
-                ? null
-                : (int) entries.stream().filter(it -> it.status() == status).count();
+        int files = 0;
+        for (FileEntry entry : entries) {
+            files += entry.status() == status ? 1 : 0;
+        }
+        return listed == null ? null : files;
     }
 
     private static @Nullable Long rows(List<FileEntry> entries, int status, @Nullable Long listed) {
-        return listed == null
-                ? null
-                : entries.stream()
-                        .filter(it -> it.status() == status)
-                        .mapToLong(FileEntry::recordCount)
-                        .sum();
+        long rows = 0;
+        for (FileEntry entry : entries) {
+            rows += entry.status() == status ? entry.recordCount() : 0;
+        }
+        return listed == null ? null : rows;
     }
 
     public Manifest withFirstRowId(@Nullable Long rowId) {
@@ -187,10 +196,7 @@ public record Manifest(
     private static boolean sameRanges(List<PartitionFieldSummary> some, List<PartitionFieldSummary> others) {
         boolean same = some.size() == others.size();
         for (int i = 0; same && i < some.size(); i++) {
-            same = some.get(i).containsNull() == others.get(i).containsNull()
-                    && agree(some.get(i).containsNaN(), others.get(i).containsNaN())
-                    && Objects.equals(some.get(i).lowerBound(), others.get(i).lowerBound())
-                    && Objects.equals(some.get(i).upperBound(), others.get(i).upperBound());
+            same = PartitionRange.of(some.get(i)).agreesWith(PartitionRange.of(others.get(i)));
         }
         return same;
     }

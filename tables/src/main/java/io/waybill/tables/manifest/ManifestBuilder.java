@@ -1,5 +1,7 @@
 package io.waybill.tables.manifest;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.waybill.tables.memory.Reservation;
 import io.waybill.tables.state.Definition;
 import java.util.ArrayList;
@@ -10,9 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
-import org.apache.avro.Schema;
-import org.apache.iceberg.DataFile;
-import org.apache.iceberg.GenericPartitionFieldSummary;
+import java.util.function.Supplier;
 import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile.PartitionFieldSummary;
 import org.apache.iceberg.PartitionSpec;
@@ -21,6 +21,7 @@ import org.apache.iceberg.StructLike;
 import org.apache.iceberg.types.Comparators;
 import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Type;
+import org.apache.iceberg.util.ByteBuffers;
 import org.apache.iceberg.util.NaNUtil;
 import org.apache.iceberg.util.UUIDUtil;
 import org.jspecify.annotations.Nullable;
@@ -28,8 +29,8 @@ import org.jspecify.annotations.Nullable;
 /** Builds a manifest in memory. A file is encoded when it is added, and its statistics are not kept. */
 public final class ManifestBuilder {
     private static final long HEAP_BYTES_PER_ROW = 100;
-    private static final int PATH = ManifestFormat.positionOf(DataFile.FILE_PATH.name());
-    private static final int SIZE = ManifestFormat.positionOf(DataFile.FILE_SIZE.name());
+    /** Most manifests that are built here have one file. */
+    private static final int EXPECTED_BYTES = 256;
 
     /** The order of Python, Rust and Go. Iceberg's Java library takes each half of a UUID as signed. */
     private static final Comparator<Object> UNSIGNED_UUIDS =
@@ -41,19 +42,22 @@ public final class ManifestBuilder {
     private final ManifestContent content;
     private final long snapshotId;
     private final ManifestFormat format;
-    private final AvroWriter<Row> out;
-    private final List<Counted> rows = new ArrayList<>();
-    private Map<String, Long> sizes = Map.of();
+    private final AvroWriter out = new AvroWriter(EXPECTED_BYTES);
+    private final List<StructLike> partitions = new ArrayList<>();
 
-    /** What the manifest list needs to know of a row. */
-    private record Counted(int status, @Nullable Long dataSequenceNumber, long records, StructLike partition) {}
+    // By status.
+    private final int[] files = new int[FileEntry.DELETED + 1];
+    private final long[] records = new long[FileEntry.DELETED + 1];
+
+    private @Nullable Long minSequenceNumber;
+    private Map<String, Long> sizes = Map.of();
 
     record Row(
             int status,
             long snapshotId,
             @Nullable Long dataSequenceNumber,
             @Nullable Long fileSequenceNumber,
-            StructLike file) {}
+            FileFields file) {}
 
     ManifestBuilder(String location, Definition table, PartitionSpec spec, ManifestContent content, long snapshotId) {
         this.content = content;
@@ -62,15 +66,11 @@ public final class ManifestBuilder {
         this.spec = spec;
         this.snapshotId = snapshotId;
         this.format = ManifestFormat.of(table.formatVersion(), spec);
-        this.out = new AvroWriter<>(format::write);
     }
 
-    /** Gives a file that was made without a partition an empty one. Iceberg would print an Avro schema for each. */
-    public static void givePartition(DataFile file, int formatVersion, PartitionSpec spec) {
-        ((StructLike) file)
-                .set(
-                        ManifestFormat.PARTITION,
-                        ManifestFormat.of(formatVersion, spec).newPartition());
+    /** Makes partitions without values. Iceberg would print an Avro schema for each. */
+    public static Supplier<StructLike> partitionsOf(int formatVersion, PartitionSpec spec) {
+        return ManifestFormat.of(formatVersion, spec)::newPartition;
     }
 
     /** Gives these files these sizes as they are added, whatever they state. */
@@ -79,9 +79,9 @@ public final class ManifestBuilder {
         return this;
     }
 
-    /** A file that Iceberg's library made. It takes its snapshot's sequence number. */
-    public void add(DataFile file) {
-        append(new Row(FileEntry.ADDED, snapshotId, null, null, (StructLike) file));
+    /** A file that was in no manifest. It takes its snapshot's sequence number. */
+    public void add(FileFields file) {
+        append(new Row(FileEntry.ADDED, snapshotId, null, null, file));
     }
 
     /** @param dataSequenceNumber null to take its snapshot's */
@@ -118,19 +118,13 @@ public final class ManifestBuilder {
         header.put("partition-spec-id", String.valueOf(spec.specId()));
         byte[] bytes = out.finish(format.schemaText(), header);
 
-        int[] files = new int[FileEntry.DELETED + 1];
-        long[] records = new long[FileEntry.DELETED + 1];
-        for (Counted row : rows) {
-            files[row.status]++;
-            records[row.status] += row.records;
-        }
         Manifest manifest = new Manifest(
                 location,
                 bytes.length,
                 spec.specId(),
                 content,
                 Manifest.UNASSIGNED,
-                minSequenceNumber(),
+                requireNonNullElse(minSequenceNumber, Manifest.UNASSIGNED),
                 snapshotId,
                 files[FileEntry.ADDED],
                 files[FileEntry.EXISTING],
@@ -141,34 +135,24 @@ public final class ManifestBuilder {
                 summarize(),
                 null,
                 null);
-        Schema schema = format.writtenSchema();
+        WrittenSchema schema = format.writtenSchema();
         AvroFile.Block only = out.onlyBlock();
         return new NewManifest(manifest, bytes, () -> AvroFile.written(manifest.path(), bytes, schema, only));
     }
 
     private void append(Row row) {
         Reservation.take(HEAP_BYTES_PER_ROW + HEAP_BYTES_PER_ROW * spec.fields().size());
-        Long size = sizes.isEmpty()
-                ? null
-                : sizes.get(row.file.get(PATH, CharSequence.class).toString());
-        if (size != null) {
-            row.file.set(SIZE, size);
+        row.file.sizeInBytes =
+                sizes.isEmpty() ? row.file.sizeInBytes : sizes.getOrDefault(row.file.path, row.file.sizeInBytes);
+        format.write(row, out.records());
+        out.endRecord();
+        partitions.add(row.file.partition);
+        files[row.status]++;
+        records[row.status] += row.file.recordCount;
+        Long number = row.status == FileEntry.DELETED ? null : row.dataSequenceNumber;
+        if (number != null && (minSequenceNumber == null || number < minSequenceNumber)) {
+            minSequenceNumber = number;
         }
-        out.append(row);
-        rows.add(new Counted(
-                row.status,
-                row.dataSequenceNumber,
-                LiveFile.recordCount(row.file),
-                row.file.get(ManifestFormat.PARTITION, StructLike.class)));
-    }
-
-    private long minSequenceNumber() {
-        return rows.stream()
-                .filter(row -> row.status != FileEntry.DELETED)
-                .map(Counted::dataSequenceNumber)
-                .filter(Objects::nonNull)
-                .min(Long::compare)
-                .orElse(Manifest.UNASSIGNED);
     }
 
     /** The ranges by which readers skip the manifest, or null if they must not. One range cannot be left out alone. */
@@ -188,15 +172,24 @@ public final class ManifestBuilder {
     private @Nullable PartitionFieldSummary summarize(int field) {
         Type type = spec.partitionType().fields().get(field).type();
         if (type.typeId() == Type.TypeID.UNKNOWN) {
-            return new GenericPartitionFieldSummary(true, false, null, null);
+            return new PartitionRange(true, false, null, null);
         }
         Class<?> javaClass = type.typeId().javaClass();
-        List<@Nullable Object> values = new ArrayList<>(rows.size());
-        rows.forEach(row -> values.add(row.partition.get(field, javaClass)));
-        boolean containsNull = values.removeIf(Objects::isNull);
-        boolean containsNaN = values.removeIf(NaNUtil::isNaN);
+        List<Object> values = new ArrayList<>(partitions.size());
+        boolean containsNull = false;
+        boolean containsNaN = false;
+        for (StructLike partition : partitions) {
+            Object value = partition.get(field, javaClass);
+            if (value == null) {
+                containsNull = true;
+            } else if (NaNUtil.isNaN(value)) {
+                containsNaN = true;
+            } else {
+                values.add(value);
+            }
+        }
         if (values.isEmpty()) {
-            return new GenericPartitionFieldSummary(containsNull, containsNaN, null, null);
+            return new PartitionRange(containsNull, containsNaN, null, null);
         }
         Comparator<Object> order = Comparators.forType(type.asPrimitiveType());
         Object lower = Collections.min(values, order);
@@ -206,10 +199,10 @@ public final class ManifestBuilder {
                         && Objects.equals(upper, Collections.max(values, UNSIGNED_UUIDS)))) {
             return null;
         }
-        return new GenericPartitionFieldSummary(
+        return new PartitionRange(
                 containsNull,
                 containsNaN,
-                Conversions.toByteBuffer(type, lower),
-                Conversions.toByteBuffer(type, upper));
+                ByteBuffers.toByteArray(Conversions.toByteBuffer(type, lower)),
+                ByteBuffers.toByteArray(Conversions.toByteBuffer(type, upper)));
     }
 }

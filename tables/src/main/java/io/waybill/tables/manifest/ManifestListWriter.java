@@ -4,17 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.waybill.tables.state.SnapshotInfo;
-import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.apache.avro.io.Encoder;
 import org.apache.iceberg.ManifestFile;
-import org.apache.iceberg.ManifestFile.PartitionFieldSummary;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.avro.AvroSchemaUtil;
 import org.apache.iceberg.types.Types.NestedField;
+import org.apache.iceberg.util.ByteBuffers;
 import org.jspecify.annotations.Nullable;
 
 /** Writes a manifest list with the fields that the table spec gives each format version. */
@@ -24,10 +22,13 @@ public final class ManifestListWriter {
             .map(schema -> AvroWriter.withoutDescriptions(new String(schema, UTF_8)))
             .toList();
 
-    private final int formatVersion;
-    private final Encoder out;
+    /** Beside its path. */
+    private static final int BYTES_PER_ENTRY = 48;
 
-    private ManifestListWriter(int formatVersion, Encoder out) {
+    private final int formatVersion;
+    private final AvroBuffer out;
+
+    private ManifestListWriter(int formatVersion, AvroBuffer out) {
         this.formatVersion = formatVersion;
         this.out = out;
     }
@@ -53,11 +54,14 @@ public final class ManifestListWriter {
         if (formatVersion >= 3) {
             metadata.put("first-row-id", String.valueOf(snapshot.firstRowId()));
         }
-        return AvroFile.write(
-                schemas.get(formatVersion - 1),
-                metadata,
-                manifests,
-                (manifest, out) -> new ManifestListWriter(formatVersion, out).writeManifest(manifest));
+        int guess = manifests.isEmpty() ? 0 : manifests.getFirst().path().length() + BYTES_PER_ENTRY;
+        AvroWriter file = new AvroWriter((long) guess * manifests.size());
+        ManifestListWriter writer = new ManifestListWriter(formatVersion, file.records());
+        for (Manifest manifest : manifests) {
+            writer.writeManifest(manifest);
+            file.endRecord();
+        }
+        return file.finish(schemas.get(formatVersion - 1), metadata);
     }
 
     private static byte[] schema(int formatVersion) {
@@ -75,7 +79,7 @@ public final class ManifestListWriter {
                 .getBytes(UTF_8);
     }
 
-    private void writeManifest(Manifest manifest) throws IOException {
+    private void writeManifest(Manifest manifest) {
         out.writeString(manifest.path());
         out.writeLong(manifest.length());
         out.writeInt(manifest.partitionSpecId());
@@ -91,42 +95,20 @@ public final class ManifestListWriter {
         writeCount(manifest.addedRowsCount());
         writeCount(manifest.existingRowsCount());
         writeCount(manifest.deletedRowsCount());
-        writeOptional(manifest.partitions(), this::writePartitions);
-        writeOptional(manifest.keyMetadata(), out::writeBytes);
+
+        out.writeOptionalArray(
+                manifest.partitions(), range -> PartitionRange.of(range).write(out));
+        out.writeOptional(ByteBuffers.toByteArray(manifest.keyMetadata()));
         if (formatVersion >= 3) {
-            writeOptional(manifest.firstRowId(), out::writeLong);
+            out.writeOptional(manifest.firstRowId());
         }
     }
 
-    private void writeCount(@Nullable Number count) throws IOException {
+    private void writeCount(@Nullable Number count) {
         if (formatVersion == 1) {
-            writeOptional(count, value -> out.writeLong(value.longValue()));
+            out.writeOptional(count);
         } else {
             out.writeLong(requireNonNull(count, "a manifest has no counts").longValue());
         }
-    }
-
-    private void writePartitions(List<PartitionFieldSummary> summaries) throws IOException {
-        out.writeArrayStart();
-        out.setItemCount(summaries.size());
-        for (PartitionFieldSummary summary : summaries) {
-            out.startItem();
-            out.writeBoolean(summary.containsNull());
-            writeOptional(summary.containsNaN(), out::writeBoolean);
-            writeOptional(summary.lowerBound(), out::writeBytes);
-            writeOptional(summary.upperBound(), out::writeBytes);
-        }
-        out.writeArrayEnd();
-    }
-
-    private <T> void writeOptional(@Nullable T value, ValueWriter<T> writer) throws IOException {
-        out.writeIndex(value == null ? 0 : 1);
-        if (value != null) {
-            writer.write(value);
-        }
-    }
-
-    private interface ValueWriter<T> {
-        void write(T value) throws IOException;
     }
 }

@@ -4,26 +4,19 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.files.Warehouse;
-import io.waybill.tables.memory.Reservation;
 import io.waybill.tables.state.Definition;
 import io.waybill.tables.state.KnownDirectories;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
-import org.apache.iceberg.ContentFile;
-import org.apache.iceberg.DataFile;
 import org.apache.iceberg.ManifestContent;
-import org.apache.iceberg.ManifestFiles;
-import org.apache.iceberg.ManifestReader;
 import org.apache.iceberg.PartitionSpec;
-import org.apache.iceberg.io.FileIO;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and builds a node's manifests. */
@@ -164,8 +157,9 @@ public final class Manifests {
         return files;
     }
 
-    /** The files in a manifest that a writer prepared for an append. */
-    public FileStream<DataFile> addedFiles(IntFunction<PartitionSpec> specs, String location) {
+    /** Reads a manifest that a writer prepared for an append. The result shows each file with its spec. */
+    public Consumer<BiConsumer<PartitionSpec, FileFields>> addedFiles(
+            int formatVersion, IntFunction<PartitionSpec> specs, String location) {
         AvroFile sent = fetch(location);
         Map<String, String> header = sent.metadata();
         PartitionSpec spec =
@@ -180,14 +174,11 @@ public final class Manifests {
             throw Refusal.badRequest(location + " has partition values of Avro's type fixed; write them as bytes");
         }
         AvroFile file = WrittenSchema.requireManifest(sent, spec);
-        file.reserveLargestBlock();
-        return new FileStream<>(entries, consumer -> {
-            long reserved = 2 * file.stored().length();
-            Reservation.take(reserved);
-            byte[] bytes = file.stored().bytes();
-            Manifest whole = Manifest.unlisted(location, bytes.length, spec.specId());
-            forEach(bytes, io -> ManifestFiles.read(whole, io, Map.of(spec.specId(), spec)), consumer);
-            Reservation.giveBack(reserved);
+        ManifestFormat format = ManifestFormat.of(formatVersion, spec);
+        return visitor -> LiveFile.decode(entries, file, format, (_, fields) -> {
+            fields.firstRowId = null;
+            fields.equalityIds = null;
+            visitor.accept(spec, fields);
         });
     }
 
@@ -214,18 +205,6 @@ public final class Manifests {
 
     public static boolean isCatalogs(String location) {
         return location.startsWith("/wb-", location.lastIndexOf('/'));
-    }
-
-    private static <F extends ContentFile<F>> void forEach(
-            byte[] bytes, Function<FileIO, ManifestReader<F>> open, Consumer<F> consumer) {
-        var _ = Refusal.ifInvalid(() -> {
-            try (ManifestReader<F> reader = open.apply(new FetchedFile(bytes))) {
-                reader.forEach(consumer);
-                return true;
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
-        });
     }
 
     private <T> T read(Manifest manifest, Function<AvroFile, T> reader) {

@@ -6,17 +6,14 @@ import com.google.common.collect.Comparators;
 import io.waybill.tables.memory.Reservation;
 import java.io.IOException;
 import java.math.BigInteger;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import org.apache.avro.Schema;
-import org.apache.avro.io.Decoder;
+import org.apache.avro.io.BinaryDecoder;
 import org.apache.iceberg.ManifestFile.PartitionFieldSummary;
-import org.apache.iceberg.util.ByteBuffers;
 import org.apache.iceberg.util.UUIDUtil;
 import org.jspecify.annotations.Nullable;
 
@@ -48,31 +45,32 @@ final class PartitionRanges {
         return hash;
     }
 
-    void read(Schema partition, Decoder in) throws IOException {
-        for (Schema.Field field : partition.getFields()) {
-            Schema type = AvroFile.resolve(field.schema(), in);
+    void read(Layout partition, BinaryDecoder in) throws IOException {
+        for (int i = 0; i < partition.fields(); i++) {
+            Layout type = partition.field(i).resolve(in);
             Object value = readValue(type, in);
             hash = 31 * hash + (value instanceof byte[] bytes ? Arrays.hashCode(bytes) : Objects.hashCode(value));
-            covered &= ranges == null || (field.pos() < ranges.size() && covers(ranges.get(field.pos()), type, value));
+            covered &= ranges == null
+                    || (i < ranges.size() && covers(PartitionRange.of(ranges.get(i)), type.schema(), value));
         }
     }
 
-    private @Nullable Object readValue(Schema type, Decoder in) throws IOException {
-        return switch (type.getType()) {
+    private @Nullable Object readValue(Layout type, BinaryDecoder in) throws IOException {
+        return switch (type.type()) {
             case BOOLEAN -> new byte[] {(byte) (in.readBoolean() ? 1 : 0)};
             case INT, LONG -> in.readLong();
             case FLOAT -> (double) in.readFloat();
             case DOUBLE -> in.readDouble();
-            case STRING, BYTES -> ByteBuffers.toByteArray(in.readBytes(null));
-            case FIXED -> readFixed(type, in);
+            case STRING, BYTES -> Layout.readBytes(in);
+            case FIXED -> readFixed(type.schema(), in);
             default -> {
-                AvroFile.skip(type, in);
+                type.skip(in);
                 yield null;
             }
         };
     }
 
-    private byte[] readFixed(Schema type, Decoder in) throws IOException {
+    private byte[] readFixed(Schema type, BinaryDecoder in) throws IOException {
         if (type.getLogicalType() == null) {
             sawFixed = true;
             checkArgument(!fixedHasLength || in.readLong() == type.getFixedSize());
@@ -83,15 +81,15 @@ final class PartitionRanges {
         return value;
     }
 
-    private static boolean covers(PartitionFieldSummary range, Schema type, @Nullable Object value) {
+    private static boolean covers(PartitionRange range, Schema type, @Nullable Object value) {
         if (value == null) {
             return range.containsNull();
         }
         if (value instanceof Double number && number.isNaN()) {
             return !Boolean.FALSE.equals(range.containsNaN());
         }
-        byte[] lower = ByteBuffers.toByteArray(range.lowerBound());
-        byte[] upper = ByteBuffers.toByteArray(range.upperBound());
+        byte[] lower = range.lower();
+        byte[] upper = range.upper();
         if (lower == null || upper == null) {
             return false;
         }
@@ -128,8 +126,11 @@ final class PartitionRanges {
     }
 
     private static long whole(byte[] bound) {
-        ByteBuffer bytes = ByteBuffer.wrap(bound).order(ByteOrder.LITTLE_ENDIAN);
-        return bound.length == Integer.BYTES ? bytes.getInt() : bytes.getLong();
+        long value = bound[bound.length - 1];
+        for (int i = bound.length - 2; i >= 0; i--) {
+            value = (value << Byte.SIZE) | (bound[i] & 0xFF);
+        }
+        return value;
     }
 
     private static double real(byte[] bound) {

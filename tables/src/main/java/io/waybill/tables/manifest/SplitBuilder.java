@@ -1,16 +1,13 @@
 package io.waybill.tables.manifest;
 
+import com.google.common.primitives.Ints;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
-import org.apache.iceberg.DataFile;
 import org.apache.iceberg.PartitionSpec;
-import org.apache.iceberg.StructLike;
-import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
 
 /**
@@ -35,7 +32,8 @@ public final class SplitBuilder {
 
     SplitBuilder(PartitionSpec spec, long mostFiles, Supplier<ManifestBuilder> newBuilder) {
         this.mostFiles = mostFiles;
-        this.uuidFields = givesRanges(spec) ? uuidFields(spec) : new int[0];
+        int[] all = uuidFields(spec);
+        this.uuidFields = all.length <= MAX_UUID_FIELDS ? all : new int[0];
         this.newBuilder = newBuilder;
     }
 
@@ -49,12 +47,18 @@ public final class SplitBuilder {
     }
 
     /** The builder to which a file belongs. Ask once for each. */
-    public ManifestBuilder of(DataFile file) {
-        return builderFor((StructLike) file);
+    public ManifestBuilder of(FileFields file) {
+        int signs = 0;
+        for (int field : uuidFields) {
+            UUID value = file.partition.get(field, UUID.class);
+            signs = 2 * signs + (value != null && value.getMostSignificantBits() < 0 ? 1 : 0);
+            signs = 2 * signs + (value != null && value.getLeastSignificantBits() >= 0 ? 1 : 0);
+        }
+        return bySigns.computeIfAbsent(signs, _ -> newBuilder.get());
     }
 
     public ManifestBuilder of(LiveFile live) {
-        return builderFor(live.file());
+        return of(live.file());
     }
 
     public List<NewManifest> build() {
@@ -67,24 +71,14 @@ public final class SplitBuilder {
         bySigns.clear();
     }
 
-    private ManifestBuilder builderFor(StructLike file) {
-        int signs = 0;
-        for (int field : uuidFields) {
-            UUID value = file.get(ManifestFormat.PARTITION, StructLike.class).get(field, UUID.class);
-            signs = 2 * signs + (value != null && value.getMostSignificantBits() < 0 ? 1 : 0);
-            signs = 2 * signs + (value != null && value.getLeastSignificantBits() >= 0 ? 1 : 0);
-        }
-        if (files++ == mostFiles) {
-            finishOpen();
-            files = 1;
-        }
-        return bySigns.computeIfAbsent(signs, _ -> newBuilder.get());
-    }
-
     private static int[] uuidFields(PartitionSpec spec) {
         List<Types.NestedField> fields = spec.partitionType().fields();
-        return IntStream.range(0, fields.size())
-                .filter(field -> fields.get(field).type().typeId() == Type.TypeID.UUID)
-                .toArray();
+        int[] positions = {};
+        for (int i = 0; i < fields.size(); i++) {
+            if (fields.get(i).type() instanceof Types.UUIDType) {
+                positions = Ints.concat(positions, new int[] {i});
+            }
+        }
+        return positions;
     }
 }

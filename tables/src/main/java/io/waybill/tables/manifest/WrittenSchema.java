@@ -1,25 +1,33 @@
 package io.waybill.tables.manifest;
 
-import com.github.benmanes.caffeine.cache.Cache;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
+
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
-import com.google.common.collect.MapMaker;
 import com.google.common.collect.Sets;
 import com.google.common.primitives.Ints;
+import com.google.common.reflect.Reflection;
 import io.waybill.tables.Refusal;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
+import org.apache.avro.NameValidator;
 import org.apache.avro.Schema;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.avro.Avro;
 import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.types.Types.NestedField;
@@ -28,22 +36,58 @@ import org.jspecify.annotations.Nullable;
 
 /** What readers make of the Avro schema that a writer gave a manifest or a manifest list. They find fields by id. */
 public final class WrittenSchema {
-    private static final int DATA_FILE = 2;
+    private static final int MAX_CACHED_BYTES = 4 << 20;
 
     /** Status, path, format, partition, record count and size. */
-    private static final List<Integer> NEEDED_IN_MANIFEST = List.of(0, DATA_FILE, 100, 101, 102, 103, 104);
+    private static final List<Integer> NEEDED_IN_MANIFEST = List.of(0, FieldIds.DATA_FILE, 100, 101, 102, 103, 104);
 
     /** Path, length and partition spec. */
     private static final List<Integer> NEEDED_IN_LIST = List.of(500, 501, 502);
 
     private static final Map<Integer, NestedField> FIELDS = specsFields();
 
-    /** By identity: {@link AvroFile} parses each distinct schema once. */
-    private static final Cache<Schema, Ids> IDS =
-            Caffeine.newBuilder().executor(Runnable::run).weakKeys().build();
+    private static final Map<String, Integer> IN_MANIFEST = idsByName(entryType(StructType.of()), Map.of());
 
-    private static final Map<Schema, List<String>> NAMES =
-            new MapMaker().weakKeys().makeMap();
+    private static final Map<String, Integer> IN_LIST = idsByName(
+            ManifestFile.schema().asStruct(),
+            Map.of(
+                    "added_data_files_count",
+                    FieldIds.ADDED_FILES,
+                    "existing_data_files_count",
+                    FieldIds.EXISTING_FILES,
+                    "deleted_data_files_count",
+                    FieldIds.DELETED_FILES));
+
+    /** Parsing a schema costs several times more than reading a few records does. */
+    private static final LoadingCache<Text, WrittenSchema> BY_TEXT = Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumWeight(MAX_CACHED_BYTES)
+            .weigher((Text text, WrittenSchema _) -> text.bytes.length)
+            .build(text -> new WrittenSchema(new Schema.Parser(NameValidator.NO_VALIDATION)
+                    .setValidateDefaults(false)
+                    .parse(new String(text.bytes, UTF_8))));
+
+    static {
+        // Iceberg registers its "map" type with Avro as this class loads. A schema parsed sooner would lack it for
+        // good.
+        Reflection.initialize(Avro.class);
+    }
+
+    private final Schema schema;
+    private final Layout layout;
+    private final Supplier<Ids> ids;
+
+    private record Text(byte[] bytes) {
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return other instanceof Text text && Arrays.equals(bytes, text.bytes);
+        }
+
+        @Override
+        public int hashCode() {
+            return Arrays.hashCode(bytes);
+        }
+    }
 
     /**
      * @param lacking a field that has no id, if there is one
@@ -57,13 +101,40 @@ public final class WrittenSchema {
             List<Integer> partition,
             int valuedFields) {}
 
-    private WrittenSchema() {}
+    private WrittenSchema(Schema schema) {
+        boolean isList =
+                fieldsOf(schema).stream().anyMatch(field -> nameOf(field).equals(ManifestFile.PATH.name()));
+        Map<String, Integer> byName = isList ? IN_LIST : IN_MANIFEST;
+        this.schema = schema;
+        // A field's own name counts only if it has no id.
+        this.layout = Layout.of(
+                schema, field -> requireNonNullElse(idOf(field), byName.getOrDefault(field.name(), FieldIds.NONE)));
+        this.ids = Suppliers.memoize(() -> idsIn(schema));
+    }
 
-    /** The names that the spec gives a record's fields, in order. A field's own counts only if it has no id. */
-    static List<String> namesOf(Schema record) {
-        return NAMES.computeIfAbsent(
-                record,
-                _ -> record.getFields().stream().map(WrittenSchema::nameOf).toList());
+    /** The one parsed form that all files with this text share. */
+    static WrittenSchema of(byte[] text) {
+        return BY_TEXT.get(new Text(text));
+    }
+
+    Schema schema() {
+        return schema;
+    }
+
+    Layout layout() {
+        return layout;
+    }
+
+    /** The type of a manifest's partitions, or null if it has none. */
+    @Nullable
+    Schema partition() {
+        return typeOf(byId(typeOf(byId(schema).get(FieldIds.DATA_FILE))).get(FieldIds.PARTITION));
+    }
+
+    private static Map<String, Integer> idsByName(StructType struct, Map<String, Integer> formerNames) {
+        Map<String, Integer> ids = new HashMap<>(formerNames);
+        TypeUtil.indexById(struct).forEach((id, field) -> ids.put(field.name(), id));
+        return ids;
     }
 
     private static String nameOf(Schema.Field field) {
@@ -92,7 +163,7 @@ public final class WrittenSchema {
     /** Returns the manifest with any ids that it lacks, and refuses it if a reader would still fail on it or misread it. */
     public static AvroFile requireManifest(AvroFile written, PartitionSpec spec) {
         AvroFile manifest = lacksIds(written)
-                ? written.withSchema(Refusal.ifInvalid(() -> MissingIds.fillIn(written.schema(), spec)))
+                ? written.withSchema(Refusal.ifInvalid(() -> MissingIds.fillIn(written.schema().schema, spec)))
                 : written;
         requireFields(manifest, NEEDED_IN_MANIFEST);
         requirePartition(manifest.location(), manifest.schema(), spec);
@@ -103,7 +174,7 @@ public final class WrittenSchema {
      * Iceberg's Java library finds a partition's values by id, and takes a missing one for null. PyIceberg finds them by
      * position. So both must be as in the spec.
      */
-    private static void requirePartition(String location, Schema entry, PartitionSpec spec) {
+    private static void requirePartition(String location, WrittenSchema entry, PartitionSpec spec) {
         List<Integer> written = ids(entry).partition;
         boolean matches = true;
         for (int i = 0; i < spec.fields().size(); i++) {
@@ -125,7 +196,7 @@ public final class WrittenSchema {
         }
     }
 
-    private static Refusal otherSpec(String location, Schema entry, PartitionSpec spec) {
+    private static Refusal otherSpec(String location, WrittenSchema entry, PartitionSpec spec) {
         return Refusal.badRequest("The partition fields of %s have the ids %s, and those of its spec %d have %s"
                 .formatted(
                         location,
@@ -146,28 +217,28 @@ public final class WrittenSchema {
         }
     }
 
-    private static Ids ids(Schema record) {
-        return IDS.get(record, _ -> {
-            List<String> flaws = new ArrayList<>();
-            List<String> lacking = new ArrayList<>();
-            findFlaws(record, "", lacking, flaws, Sets.newIdentityHashSet());
-            // Readers look for each id at its own level.
-            Map<Integer, Schema.Field> top = byId(record);
-            Map<Integer, Schema.Field> file = byId(typeOf(top.get(DATA_FILE)));
-            Set<Integer> all = new HashSet<>(Sets.filter(top.keySet(), id -> !isOfFile(id)));
-            all.addAll(Sets.filter(file.keySet(), WrittenSchema::isOfFile));
-            List<Schema.Field> partition = fieldsOf(typeOf(file.get(DataFile.PARTITION_ID)));
-            return new Ids(
-                    all,
-                    Iterables.getFirst(lacking, null),
-                    Iterables.getFirst(flaws, null),
-                    partition.stream()
-                            .map(field -> Objects.requireNonNullElse(idOf(field), -1))
-                            .toList(),
-                    (int) partition.stream()
-                            .filter(field -> typeOf(field) != null)
-                            .count());
-        });
+    private static Ids ids(WrittenSchema written) {
+        return written.ids.get();
+    }
+
+    private static Ids idsIn(Schema record) {
+        List<String> flaws = new ArrayList<>();
+        List<String> lacking = new ArrayList<>();
+        findFlaws(record, "", lacking, flaws, Sets.newIdentityHashSet());
+        // Readers look for each id at its own level.
+        Map<Integer, Schema.Field> top = byId(record);
+        Map<Integer, Schema.Field> file = byId(typeOf(top.get(FieldIds.DATA_FILE)));
+        Set<Integer> all = new HashSet<>(Sets.filter(top.keySet(), id -> !isOfFile(id)));
+        all.addAll(Sets.filter(file.keySet(), WrittenSchema::isOfFile));
+        List<Schema.Field> partition = fieldsOf(typeOf(file.get(DataFile.PARTITION_ID)));
+        return new Ids(
+                all,
+                Iterables.getFirst(lacking, null),
+                Iterables.getFirst(flaws, null),
+                partition.stream()
+                        .map(field -> Objects.requireNonNullElse(idOf(field), -1))
+                        .toList(),
+                (int) partition.stream().filter(field -> typeOf(field) != null).count());
     }
 
     private static boolean isOfFile(int id) {
@@ -257,7 +328,7 @@ public final class WrittenSchema {
         return StructType.of(
                 NestedField.required(0, "status", Types.IntegerType.get()),
                 NestedField.optional(1, "snapshot_id", Types.LongType.get()),
-                NestedField.required(DATA_FILE, "data_file", DataFile.getType(partition)),
+                NestedField.required(FieldIds.DATA_FILE, "data_file", DataFile.getType(partition)),
                 NestedField.optional(3, "sequence_number", Types.LongType.get()),
                 NestedField.optional(4, "file_sequence_number", Types.LongType.get()));
     }

@@ -85,14 +85,17 @@ class DamagedAvroTest {
     }
 
     private static List<String> ours(byte[] file) {
-        return Refusal.orNone(() -> AvroFile.open("file", file).read((schema, in) -> {
-            StringBuilder path = new StringBuilder();
-            AvroFile.readFields(schema, in, (name, _) -> {
-                boolean isWanted = name.equals(schema.getFields().getFirst().name());
-                path.append(isWanted ? in.readString() : "");
-                return isWanted;
-            });
-            return path.toString();
+        return Refusal.orNone(() -> AvroFile.open("file", file).read((record, in) -> {
+            String path = "";
+            for (int i = 0; i < record.fields(); i++) {
+                Layout type = record.field(i).resolve(in);
+                if (i == 0 && !type.isNull()) {
+                    path = in.readString();
+                } else {
+                    type.skip(in);
+                }
+            }
+            return path;
         }));
     }
 

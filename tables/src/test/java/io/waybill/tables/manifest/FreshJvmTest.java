@@ -4,9 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Map;
-import org.apache.avro.generic.GenericDatumReader;
 import org.junit.jupiter.api.Test;
 
 /** A node that has just restarted may read a manifest before it has touched any of Iceberg's Avro classes. */
@@ -29,10 +27,13 @@ class FreshJvmTest {
         String map = """
                 {"type": "array", "logicalType": "map", "items": {"type": "record", "name": "pair", "fields": [
                   {"name": "key", "type": "int"}, {"name": "value", "type": "long"}]}}""";
-        byte[] file = AvroFile.write(map.getBytes(UTF_8), Map.of(), List.of(0L), (count, out) -> out.writeLong(count));
-        System.out.println(AvroFile.open("file", file).read((schema, in) -> {
-            GenericDatumReader.skip(schema, in);
-            return String.valueOf(schema.getLogicalType());
-        }));
+        AvroWriter file = new AvroWriter(0);
+        file.records().writeLong(0);
+        file.endRecord();
+        System.out.println(AvroFile.open("file", file.finish(map.getBytes(UTF_8), Map.of()))
+                .read((type, in) -> {
+                    type.skip(in);
+                    return String.valueOf(type.schema().getLogicalType());
+                }));
     }
 }

@@ -21,10 +21,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.ContentFileParser;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.ManifestFiles;
@@ -41,6 +45,7 @@ import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.inmemory.InMemoryFileIO;
 import org.apache.iceberg.io.OutputFile;
 import org.apache.iceberg.types.Types;
+import org.apache.iceberg.util.ByteBuffers;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -73,7 +78,7 @@ class ManifestFilesTest {
             ManifestFile theirs = writeWithIceberg(table, files, codec);
 
             ManifestBuilder appended = builder(table);
-            files.forEach(appended::add);
+            files.forEach(file -> appended.add(fieldsOf(file)));
             Manifest ours = listed(table, appended.build());
             assertSameFiles(table, ours, theirs);
 
@@ -82,6 +87,47 @@ class ManifestFilesTest {
             manifests.liveFiles(table, table.metadata().spec(), source).forEach(live -> copied.add(live, null));
             assertSameFiles(table, listed(table, copied.build()), theirs);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void aCopyKeepsEveryFieldOfADeleteFile(int formatVersion) throws IOException {
+        Definition table = tablePartitionedBy("date", formatVersion);
+        PartitionSpec spec = table.metadata().spec();
+        DataFile data = filesOf(spec, VALUES.get("date")).getLast();
+        Supplier<FileMetadata.Builder> deletes = () -> FileMetadata.deleteFileBuilder(spec)
+                .withPartition(data.partition())
+                .withFileSizeInBytes(900)
+                .withEncryptionKeyMetadata(ByteBuffer.wrap(new byte[] {7, 8}))
+                .withSplitOffsets(List.of(4L, 400L))
+                .withMetrics(new Metrics(
+                        3L, Map.of(), Map.of(1, 3L, 2, 4L), null, Map.of(1, 1L), data.lowerBounds(), Map.of()));
+        FileMetadata.Builder byPosition = deletes.get().ofPositionDeletes().withReferencedDataFile(data.location());
+        List<DeleteFile> files = List.of(
+                deletes.get()
+                        .ofEqualityDeletes(1, 2)
+                        .withPath(root + "/e.parquet")
+                        .build(),
+                (formatVersion == 2
+                                ? byPosition.withPath(root + "/p.orc")
+                                : byPosition
+                                        .withPath(root + "/v.puffin")
+                                        .withContentOffset(4)
+                                        .withContentSizeInBytes(40))
+                        .build());
+        ManifestWriter<DeleteFile> writer = ManifestFiles.writeDeleteManifest(
+                formatVersion, spec, io.newOutputFile(manifests.newLocation(table, "theirs")), 42L);
+        try (writer) {
+            writer.addAll(files);
+        }
+        ManifestFile theirs = writer.toManifestFile();
+
+        ManifestBuilder copied = manifests.builder(table, spec, ManifestContent.DELETES, 42);
+        manifests
+                .liveFiles(table, spec, Manifest.unlisted(theirs.path(), theirs.length(), 0))
+                .forEach(live -> copied.add(live, null));
+
+        assertThat(read(table, listed(table, copied.build()))).hasSize(2).isEqualTo(read(table, theirs));
     }
 
     @Test
@@ -106,7 +152,7 @@ class ManifestFilesTest {
             List<DataFile> files = filesOf(table.metadata().spec(), List.of(new UUID(1, 2), negative));
             ManifestFile theirs = writeWithIceberg(table, files, "gzip");
             ManifestBuilder appended = builder(table);
-            files.forEach(appended::add);
+            files.forEach(file -> appended.add(fieldsOf(file)));
             ManifestBuilder copied = builder(table);
             Manifest source = Manifest.unlisted(theirs.path(), theirs.length(), 0);
             manifests.liveFiles(table, table.metadata().spec(), source).forEach(live -> copied.add(live, null));
@@ -120,6 +166,34 @@ class ManifestFilesTest {
                 assertThat(ours.partitions()).isNull();
             }
         }
+    }
+
+    private static FileFields fieldsOf(DataFile file) {
+        FileFields fields = new FileFields(file.partition());
+        fields.path = file.location();
+        fields.format = file.format().name();
+        fields.recordCount = file.recordCount();
+        fields.sizeInBytes = file.fileSizeInBytes();
+        fields.splitOffsets = file.splitOffsets();
+        fields.sortOrderId = file.sortOrderId();
+        fields.columnSizes = counts(file.columnSizes());
+        fields.valueCounts = counts(file.valueCounts());
+        fields.nullCounts = counts(file.nullValueCounts());
+        fields.lowerBounds = bounds(file.lowerBounds());
+        fields.upperBounds = bounds(file.upperBounds());
+        return fields;
+    }
+
+    private static Statistic counts(Map<Integer, Long> counts) {
+        Statistic.Builder statistic = new Statistic.Builder();
+        counts.forEach(statistic::add);
+        return statistic.counts();
+    }
+
+    private static Statistic bounds(Map<Integer, ByteBuffer> bounds) {
+        Statistic.Builder statistic = new Statistic.Builder();
+        bounds.forEach((column, bound) -> statistic.add(column, ByteBuffers.toByteArray(bound)));
+        return statistic.bounds();
     }
 
     private ManifestBuilder builder(Definition table) {
@@ -163,8 +237,10 @@ class ManifestFilesTest {
     }
 
     private List<String> read(Definition table, ManifestFile manifest) throws IOException {
-        try (ManifestReader<DataFile> reader =
-                ManifestFiles.read(manifest, io, table.metadata().specsById())) {
+        var specs = table.metadata().specsById();
+        try (ManifestReader<? extends ContentFile<?>> reader = manifest.content() == ManifestContent.DATA
+                ? ManifestFiles.read(manifest, io, specs)
+                : ManifestFiles.readDeleteManifest(manifest, io, specs)) {
             return Lists.newArrayList(reader).stream()
                     .map(file -> ContentFileParser.toJson(file, table.metadata().spec()))
                     .toList();

@@ -7,10 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.waybill.ledger.UnavailableException;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.memory.WorkingMemory;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Background work reads manifests that no request has checked. */
@@ -51,14 +49,15 @@ class PathsOfManifestsTest {
     }
 
     private static AvroFile manifest(int files, int depth) {
-        List<Integer> numbers = IntStream.range(0, files).boxed().toList();
-        return AvroFile.open(
-                MANIFEST.path(), AvroFile.write(SCHEMA.getBytes(UTF_8), Map.of(), numbers, (number, out) -> {
-                    out.writeString("s3://lake/data/" + number + ".parquet");
-                    for (int i = 0; i < depth; i++) {
-                        out.writeIndex(1);
-                    }
-                    out.writeIndex(0);
-                }));
+        AvroWriter file = new AvroWriter(0);
+        for (int number = 0; number < files; number++) {
+            file.records().writeString("s3://lake/data/" + number + ".parquet");
+            for (int i = 0; i < depth; i++) {
+                file.records().writeInt(1);
+            }
+            file.records().writeInt(0);
+            file.endRecord();
+        }
+        return AvroFile.open(MANIFEST.path(), file.finish(SCHEMA.getBytes(UTF_8), Map.of()));
     }
 }

@@ -13,8 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
-import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.ManifestContent;
+import org.apache.iceberg.PartitionData;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableMetadata;
@@ -88,12 +88,12 @@ class ReusedNamesTest {
     private Manifest write(String name, String file) {
         ManifestBuilder builder = manifests.builder(
                 table.definition(), table.definition().metadata().spec(), ManifestContent.DATA, 42);
-        builder.add(DataFiles.builder(SPEC)
-                .withPath(file)
-                .withFormat("parquet")
-                .withFileSizeInBytes(1)
-                .withRecordCount(1)
-                .build());
+        FileFields fields = new FileFields(new PartitionData(SPEC.partitionType()));
+        fields.path = file;
+        fields.format = "PARQUET";
+        fields.sizeInBytes = 1;
+        fields.recordCount = 1;
+        builder.add(fields);
         NewManifest built = builder.build();
         String location = root + "/t/metadata/" + name + ".avro";
         io.addFile(location, built.bytes());

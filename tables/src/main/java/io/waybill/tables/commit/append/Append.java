@@ -22,10 +22,13 @@ import io.waybill.tables.files.FileCheck;
 import io.waybill.tables.files.Territory;
 import io.waybill.tables.files.Uploads;
 import io.waybill.tables.manifest.AvroFile;
+import io.waybill.tables.manifest.DecodedFile;
 import io.waybill.tables.manifest.FileEntry;
+import io.waybill.tables.manifest.FileFields;
 import io.waybill.tables.manifest.Listed;
 import io.waybill.tables.manifest.Manifest;
 import io.waybill.tables.manifest.Manifests;
+import io.waybill.tables.manifest.NewManifest;
 import io.waybill.tables.manifest.SplitBuilder;
 import io.waybill.tables.state.Definition;
 import io.waybill.tables.state.Draft;
@@ -38,11 +41,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
-import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.PartitionSpec;
@@ -166,7 +168,12 @@ public final class Append implements Change {
         checkRequirements(draft);
         Territory territory = own.get();
         request.manifests().forEach(territory::require);
-        request.paths().forEach(territory::require);
+        for (String path : request.paths()) {
+            // An entry without a path is malformed, which is no matter of grants.
+            if (!path.isEmpty()) {
+                territory.require(path);
+            }
+        }
         requireSchema(draft);
         // Before any refusal that could depend on whether another table's file exists.
         write(draft.definition()).files.added().forEach(territory::require);
@@ -267,29 +274,38 @@ public final class Append implements Change {
         return written.get();
     }
 
-    private void readFiles(Definition table, WritersTypes types, Consumer<DataFile> consumer) {
+    private void readFiles(Definition table, WritersTypes types, BiConsumer<PartitionSpec, FileFields> consumer) {
         if (Encryption.isOn(table)) {
             throw Refusal.badRequest("The catalog cannot write an encrypted table's manifests; use a standard commit");
         }
         DataFileReader reader = new DataFileReader(types);
-        request.dataFiles().forEach(json -> consumer.accept(reader.read(json)));
-        manifests
-                .warehouse()
-                .parallel()
-                .map(request.manifests(), location -> manifests.addedFiles(types::spec, location))
-                .forEach(files -> files.forEach(consumer));
+        var _ = Refusal.ifInvalid(() -> {
+            for (JsonNode json : request.dataFiles()) {
+                PartitionSpec spec = reader.specOf(json);
+                consumer.accept(spec, reader.read(json, spec));
+            }
+            return true;
+        });
+        if (!request.manifests().isEmpty()) {
+            manifests
+                    .warehouse()
+                    .parallel()
+                    .map(
+                            request.manifests(),
+                            location -> manifests.addedFiles(table.formatVersion(), types::spec, location))
+                    .forEach(files -> files.accept(consumer));
+        }
     }
 
     private Written writeManifests(Definition table) {
         WritersTypes types = new WritersTypes(table, request.schemaId());
         SnapshotSummary.Builder counts = SnapshotSummary.builder();
         counts.setPartitionSummaryLimit((int) table.longProperty(TableProperties.WRITE_PARTITION_SUMMARY_LIMIT, 0));
-        Map<Integer, PartitionSpec> specs = new HashMap<>();
+
         Map<Integer, SplitBuilder> builders = new TreeMap<>();
         List<String> paths = new ArrayList<>();
         Map<String, Long> sizes = new HashMap<>();
-        readFiles(table, types, file -> {
-            PartitionSpec spec = specs.computeIfAbsent(file.specId(), types::spec);
+        readFiles(table, types, (spec, file) -> {
             SplitBuilder builder = builders.computeIfAbsent(
                     spec.specId(),
                     _ -> new SplitBuilder(
@@ -297,23 +313,21 @@ public final class Append implements Change {
                             () -> manifests
                                     .builder(table, spec, ManifestContent.DATA, snapshotId)
                                     .correcting(corrections)));
-            paths.add(Refusal.ifInvalid(() -> {
-                builder.of(file).add(file);
-                counts.addedFile(spec, file);
-                if (file.keyMetadata() == null) {
-                    sizes.put(file.location(), file.fileSizeInBytes());
-                }
-                return file.location();
-            }));
+            if (file.keyMetadata == null) {
+                sizes.put(file.path, file.sizeInBytes);
+            }
+            builder.of(file).add(file);
+            counts.addedFile(spec, DecodedFile.ofNew(file, spec.specId()));
+            paths.add(file.path);
         });
         List<Manifest> created = new ArrayList<>();
         Map<String, AvroFile> contents = new HashMap<>();
-        builders.values().stream()
-                .flatMap(builder -> Refusal.ifInvalid(builder::build).stream())
-                .forEach(built -> {
-                    created.add(built.upload(requestUploads));
-                    contents.put(built.manifest().path(), built.file());
-                });
+        for (SplitBuilder builder : builders.values()) {
+            for (NewManifest built : Refusal.ifInvalid(builder::build)) {
+                created.add(built.upload(requestUploads));
+                contents.put(built.manifest().path(), built.file());
+            }
+        }
         if (check == null) {
             all = paths;
             check = manifests.warehouse().checkDataFiles(paths, sizes);

@@ -3,13 +3,10 @@ package io.waybill.tables.commit.append;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ArrayNode;
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Utf8;
 import java.util.HexFormat;
+import java.util.UUID;
 import java.util.regex.Pattern;
-import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.util.ByteBuffers;
@@ -37,46 +34,26 @@ enum BoundsEncoding {
         };
     }
 
-    /** A map of bounds as Iceberg's parser takes it. */
-    JsonNode toHex(JsonNode bounds, Schema schema) {
-        JsonNode keys = bounds.path("keys");
-        JsonNode values = bounds.path("values");
-        checkArgument(
-                keys.isArray() && values.isArray() && keys.size() == values.size(),
-                "Bounds need as many keys as values");
-        ObjectNode result = JsonNodeFactory.instance.objectNode();
-        ArrayNode keptKeys = result.putArray("keys");
-        ArrayNode keptValues = result.putArray("values");
-        for (int i = 0; i < keys.size(); i++) {
-            checkArgument(keys.get(i).isInt(), "The key of a bound must be a column's id, and is %s", keys.get(i));
-            Type type = schema.findType(keys.get(i).intValue());
-            String hex = values.get(i).isNull() ? null : toHex(values.get(i), type);
-            if (hex != null) {
-                keptKeys.add(keys.get(i));
-                keptValues.add(hex);
-            }
-        }
-        return result;
-    }
-
     /** Null if the bound is dropped. */
-    private @Nullable String toHex(JsonNode value, @Nullable Type type) {
+    byte @Nullable [] read(JsonNode value, @Nullable Type type) {
         if (this == HEX) {
             String hex = value.textValue();
             checkArgument(hex != null && isHex(hex), "The bound %s is not hex", value);
+            byte[] bound = HexFormat.of().parseHex(hex);
             // Readers fail on bytes that are no value of the column's type.
-            return type == null || fits(hex, type) ? hex : null;
+            return type == null || fits(bound, type) ? bound : null;
         }
         if (type == null || !hasOrder(type)) {
             return null;
         }
-        if (this == UNSTATED && value.isTextual() && mayBeHex(value.textValue(), type)) {
-            return hasOtherReading(value.textValue(), type) ? null : value.textValue();
+        if (this == UNSTATED && value.isTextual() && isHex(value.textValue())) {
+            byte[] bound = HexFormat.of().parseHex(value.textValue());
+            if (type.typeId() == Type.TypeID.STRING || fits(bound, type)) {
+                return hasOtherReading(value.textValue(), type) ? null : bound;
+            }
         }
         Object typed = TypedValues.parse(type, value);
-        return NaNUtil.isNaN(typed)
-                ? null
-                : HexFormat.of().formatHex(ByteBuffers.toByteArray(Conversions.toByteBuffer(type, typed)));
+        return NaNUtil.isNaN(typed) ? null : ByteBuffers.toByteArray(Conversions.toByteBuffer(type, typed));
     }
 
     private static boolean hasOrder(Type type) {
@@ -95,21 +72,17 @@ enum BoundsEncoding {
         return text.length() % 2 == 0;
     }
 
-    private static boolean mayBeHex(String text, Type type) {
-        return isHex(text) && (type.typeId() == Type.TypeID.STRING || fits(text, type));
-    }
-
     /** A long or a double may have been an int or a float when the file was written. */
-    private static boolean fits(String hex, Type type) {
-        int bytes = hex.length() / 2;
+    private static boolean fits(byte[] bound, Type type) {
+        int bytes = bound.length;
         return switch (type.typeId()) {
-            case BOOLEAN -> hex.equals("00") || hex.equals("01");
+            case BOOLEAN -> bytes == 1 && (bound[0] == 0 || bound[0] == 1);
             case INTEGER, FLOAT, DATE -> bytes == 4;
             case LONG, DOUBLE -> bytes == 4 || bytes == 8;
             case TIME, TIMESTAMP, TIMESTAMP_NANO -> bytes == 8;
             case UUID -> bytes == 16;
             case DECIMAL -> bytes >= 1 && bytes <= 16;
-            case STRING -> Utf8.isWellFormed(HexFormat.of().parseHex(hex));
+            case STRING -> Utf8.isWellFormed(bound);
             default -> true;
         };
     }

@@ -42,13 +42,14 @@ public final class WritersTypes {
         if (current == null) {
             throw Refusal.badRequest("The table has no partition spec " + id);
         }
-        return specs.computeIfAbsent(id, _ -> rebind(current));
+        return schema.schemaId() == current.schema().schemaId() && hasSources(schema, current)
+                ? current
+                : specs.computeIfAbsent(id, _ -> rebind(current));
     }
 
     /** A column that the writer's schema lacks may be in another, to which the table can return, so its values are kept. */
     private PartitionSpec rebind(PartitionSpec current) {
-        Predicate<Schema> hasSources =
-                it -> current.fields().stream().allMatch(field -> it.findType(field.sourceId()) != null);
+        Predicate<Schema> hasSources = it -> hasSources(it, current);
         Schema types = hasSources.test(schema)
                 ? schema
                 : hasSources.test(current.schema())
@@ -64,5 +65,14 @@ public final class WritersTypes {
             changed |= !Objects.equals(then, now);
         }
         return changed ? Refusal.ifInvalid(() -> current.toUnbound().bind(types, true)) : current;
+    }
+
+    private static boolean hasSources(Schema schema, PartitionSpec spec) {
+        for (PartitionField field : spec.fields()) {
+            if (schema.findType(field.sourceId()) == null) {
+                return false;
+            }
+        }
+        return true;
     }
 }

@@ -3,13 +3,14 @@ package io.waybill.tables.commit.compat;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.HashMultimap;
+import com.google.common.collect.ImmutableSetMultimap;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.SetMultimap;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.commit.delta.Delta;
 import io.waybill.tables.commit.delta.SentFiles.Contents;
 import io.waybill.tables.files.Warehouse;
 import io.waybill.tables.footer.Footers;
-import io.waybill.tables.manifest.FileEntry;
 import io.waybill.tables.manifest.LiveFile;
 import io.waybill.tables.memory.Reservation;
 import java.io.IOException;
@@ -55,6 +56,9 @@ public final class MisstatedFiles {
      * it whole. Refuses a snapshot that has doubled rows, or a file whose partition its own counts contradict.
      */
     public static SetMultimap<String, Integer> falseBoundsIn(Delta delta, Warehouse warehouse) {
+        if (Iterables.all(delta.created(), own -> own.file().isWrittenInJava())) {
+            return ImmutableSetMultimap.of();
+        }
         var found = new MisstatedFiles();
         if (delta.canBeWrittenAgain()) {
             delta.created().forEach(own -> found.read(own, delta.snapshot().id()));
@@ -72,7 +76,7 @@ public final class MisstatedFiles {
 
     private void read(Contents own, long snapshotId) {
         if (!own.manifest().isData()
-                || own.file().metadata().containsKey(FileEntry.WRITTEN_IN_JAVA)
+                || own.file().isWrittenInJava()
                 || own.entries().stream().noneMatch(entry -> entry.wasAddedBy(snapshotId))) {
             return;
         }
