@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -48,6 +49,10 @@ final class LiveRemovals {
     private final Manifests manifests;
     private final Parallel parallel;
 
+    // By location, what a list or a manifest marks as deleted. Two guards ask for much the same.
+    private final Map<String, List<Manifest>> markingByList = new ConcurrentHashMap<>();
+    private final Map<String, List<String>> markedByManifest = new ConcurrentHashMap<>();
+
     private static final class CannotTell extends RuntimeException {
         private static final long serialVersionUID = 1;
     }
@@ -55,6 +60,12 @@ final class LiveRemovals {
     LiveRemovals(Manifests manifests) {
         this.manifests = manifests;
         this.parallel = manifests.warehouse().parallel();
+    }
+
+    /** Has later questions go to storage again, where a rival's clean-up may have deleted files by then. */
+    void forget() {
+        markingByList.clear();
+        markedByManifest.clear();
     }
 
     /**
@@ -83,8 +94,8 @@ final class LiveRemovals {
      */
     boolean mayHarm(List<SnapshotInfo> expired, List<SnapshotInfo> ends, Supplier<List<SnapshotInfo>> laterRemovers) {
         try {
-            List<Manifest> marking = listedBy(
-                    Stream.concat(expired.stream(), ends.stream().limit(1)).toList(), marksFor(expired));
+            List<Manifest> marking = markingManifests(
+                    Stream.concat(expired.stream(), ends.stream().limit(1)).toList(), expired);
             return search(expired, marking, _ -> false, ends, laterRemovers).isPresent();
         } catch (CannotTell _) {
             return true;
@@ -200,11 +211,19 @@ final class LiveRemovals {
                         .mapToLong(it -> requireNonNullElse(it.deletedFilesCount(), 0))
                         .sum());
         Map<String, Integer> removed = new HashMap<>();
-        select(marking, manifest -> it -> it.isLive() ? null : Map.entry(it.path(), ids.indexOf(manifest.snapshotId())))
-                .forEach(file -> {
-                    Reservation.take(BYTES_PER_PATH + file.getKey().length());
-                    removed.merge(file.getKey(), file.getValue(), Math::min);
-                });
+        requireWithinLimits(marking);
+        List<List<String>> paths = parallel.map(
+                marking,
+                manifest -> once(markedByManifest, manifest.path(), () -> {
+                    List<String> files = read(
+                            manifest.path(), () -> manifests.select(manifest, it -> it.isLive() ? null : it.path()));
+                    files.forEach(file -> Reservation.take(BYTES_PER_PATH + file.length()));
+                    return files;
+                }));
+        for (int i = 0; i < paths.size(); i++) {
+            int remover = ids.indexOf(marking.get(i).snapshotId());
+            paths.get(i).forEach(file -> removed.merge(file, remover, Math::min));
+        }
         return removed;
     }
 
@@ -220,26 +239,45 @@ final class LiveRemovals {
 
     /** Those in which some snapshots have themselves marked files as deleted. */
     private List<Manifest> markingManifests(List<SnapshotInfo> snapshots) {
-        return listedBy(snapshots, marksFor(snapshots));
+        return markingManifests(snapshots, snapshots);
     }
 
-    private static Predicate<Manifest> marksFor(List<SnapshotInfo> snapshots) {
-        return it -> it.hasDeletedFiles() && snapshots.stream().anyMatch(own -> own.id() == it.snapshotId());
+    private List<Manifest> markingManifests(List<SnapshotInfo> snapshots, List<SnapshotInfo> authors) {
+        Set<Long> ids = authors.stream().map(SnapshotInfo::id).collect(toSet());
+        return distinctIn(
+                snapshots,
+                it -> once(markingByList, it.manifestList(), () -> listOf(it, Manifest::hasDeletedFiles)).stream()
+                        .filter(manifest -> ids.contains(manifest.snapshotId()))
+                        .toList());
     }
 
-    /** Storage is asked, since a cache would hide that an expiry in a transaction has deleted a list. */
+    /** It holds no lock of the map while it waits for storage. */
+    private static <T> T once(Map<String, T> known, String location, Supplier<T> reader) {
+        T value = known.get(location);
+        if (value == null) {
+            value = reader.get();
+            known.put(location, value);
+        }
+        return value;
+    }
+
     private List<Manifest> listedBy(List<SnapshotInfo> snapshots, Predicate<Manifest> wanted) {
+        return distinctIn(snapshots, it -> listOf(it, wanted));
+    }
+
+    /** Storage is asked, since the node's cache would hide that an expiry in a transaction has deleted a list. */
+    private List<Manifest> listOf(SnapshotInfo snapshot, Predicate<Manifest> wanted) {
+        return read(
+                snapshot.manifestList(),
+                () -> ManifestListReader.read(manifests.fetch(snapshot.manifestList())).stream()
+                        .filter(wanted)
+                        .toList());
+    }
+
+    private List<Manifest> distinctIn(List<SnapshotInfo> snapshots, Function<SnapshotInfo, List<Manifest>> reader) {
         requireAtMost(MAX_SNAPSHOTS, snapshots.size());
         Set<String> seen = new HashSet<>();
-        return parallel
-                .map(
-                        snapshots,
-                        it -> read(
-                                it.manifestList(),
-                                () -> ManifestListReader.read(manifests.fetch(it.manifestList())).stream()
-                                        .filter(wanted)
-                                        .toList()))
-                .stream()
+        return parallel.map(snapshots, reader).stream()
                 .flatMap(List::stream)
                 .filter(it -> seen.add(it.path()))
                 .toList();
@@ -247,9 +285,7 @@ final class LiveRemovals {
 
     private <T> Stream<T> select(
             List<Manifest> listed, Function<Manifest, Function<FileEntry, @Nullable T>> selectors) {
-        requireAtMost(MAX_MANIFESTS, listed.size());
-        requireAtMost(
-                MAX_MANIFEST_BYTES, listed.stream().mapToLong(Manifest::length).sum());
+        requireWithinLimits(listed);
         return parallel.map(listed, it -> read(it.path(), () -> manifests.select(it, selectors.apply(it)))).stream()
                 .flatMap(List::stream);
     }
@@ -269,6 +305,12 @@ final class LiveRemovals {
     private boolean exists(String location) {
         return Refusal.orNone(() -> List.of(manifests.warehouse().exists(location)))
                 .contains(true);
+    }
+
+    private static void requireWithinLimits(List<Manifest> listed) {
+        requireAtMost(MAX_MANIFESTS, listed.size());
+        requireAtMost(
+                MAX_MANIFEST_BYTES, listed.stream().mapToLong(Manifest::length).sum());
     }
 
     private static void requireAtMost(long limit, long amount) {

@@ -20,6 +20,7 @@ public final class RemovalGuards {
     private final Sender sender;
     private final EagerExpiry eager;
     private final HiddenHistory hidden;
+    private final LiveRemovals removals;
     private final SparedSnapshot sparing;
     private final ExpiryCleanUp cleanUp;
     private final KeySchemas keySchemas;
@@ -36,7 +37,7 @@ public final class RemovalGuards {
         this.sender = sender;
         this.eager = eager;
         this.hidden = hidden;
-        LiveRemovals removals = new LiveRemovals(manifests);
+        this.removals = new LiveRemovals(manifests);
         this.sparing = new SparedSnapshot(updates, sender.cleansUpBrokenChains(), removals);
         this.cleanUp = new ExpiryCleanUp(updates, sender, eager, removals);
         this.keySchemas = new KeySchemas(manifests);
@@ -44,6 +45,7 @@ public final class RemovalGuards {
 
     /** Reads what {@link #admit} will need, before the table is locked. */
     public void prepare(Draft likelyBase) {
+        removals.forget();
         sparing.prepare(likelyBase);
         cleanUp.prepare(likelyBase);
     }
@@ -57,6 +59,7 @@ public final class RemovalGuards {
         if (!draft.isNew()) {
             DroppedBranches.guard(draft, updates, requirements, eager);
         }
+        removals.forget();
         List<MetadataUpdate> safe = keySchemas.spare(draft, sparing.safeUpdates(draft));
         cleanUp.admit(draft, sparing);
         StockUpserts.requireHistoryKept(draft, safe, eager);

@@ -172,6 +172,9 @@ public final class SparedSnapshot {
     }
 
     private Set<Long> expiringOnMain(Draft table) {
+        if (isOneChain(table)) {
+            return expiring.stream().filter(table.lineage()::retains).collect(Collectors.toSet());
+        }
         return Stream.iterate(
                         table.lineage().snapshot(table.headOf(SnapshotRef.MAIN_BRANCH)),
                         Objects::nonNull,
@@ -180,6 +183,16 @@ public final class SparedSnapshot {
                 .map(SnapshotInfo::id)
                 .filter(expiring::contains)
                 .collect(Collectors.toSet());
+    }
+
+    /** Whether the table has nothing but main and its unbroken chain of parents, which then need not be read. */
+    private static boolean isOneChain(Draft table) {
+        HistoryList history = table.list(ListKind.SNAPSHOTS);
+        return history.streamFrom(0)
+                .limit(1)
+                .flatMap(entry -> Stream.ofNullable(table.lineage().landed(entry.snapshotId())))
+                .anyMatch(oldest -> table.isOneRunSince(oldest.serial())
+                        && table.lastSerial() - oldest.serial() + 1 == history.size());
     }
 
     private static boolean belongsToExpiry(MetadataUpdate update) {
