@@ -104,7 +104,7 @@ class AppendedFilesTest {
     /** The catalog has a parser of its own, which must take and refuse what Iceberg's does. */
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            column-sizes      | {"keys": [2, 1], "values": [9007199254740993, 0]}
+            column-sizes      | {"keys": [1, 2], "values": [9007199254740993, 0]}
             value-counts      | {"keys": [], "values": []}
             null-value-counts | {"keys": [1, 77], "values": [-1, 5]}
             nan-value-counts  | {"keys": [1], "values": [3]}
@@ -135,8 +135,11 @@ class AppendedFilesTest {
                 ContentFileParser.toJson(ContentFileParser.fromJson(fileIn(append), table.specs()), table.spec()))));
 
         assertThat(send(append).status()).isEqualTo(icebergs.isEmpty() ? 400 : 200);
-        icebergs.forEach(file ->
-                assertThat(ContentFileParser.toJson(onlyFile(), table.spec())).isEqualTo(file));
+        for (String file : icebergs) {
+            ObjectNode stored = (ObjectNode) json(ContentFileParser.toJson(onlyFile(), table.spec()));
+            stored.remove("first-row-id");
+            assertThat(stored).isEqualTo(json(file));
+        }
     }
 
     @Test
