@@ -27,10 +27,11 @@ CLIENT = "Waybill-Client"
 REPLAYED = "Waybill-Replayed"
 INTENT = "Waybill-Intent"
 
-_POSTS_THAT_READ = ("/v1/oauth/", "/v1/tables/load")
+_PREFIX = re.compile(r"^/v1/(w-[0-9a-f]{16}/)?")
+_POSTS_THAT_READ = ("oauth/", "tables/load")
 _OUTSIDE_TIMEOUT = 30
 _RETURN_AFTER = 60
-_SIGNER = re.compile(r"^/v1/namespaces/[^/]+/tables/[^/]+/sign(\?|$)")
+_SIGNER = re.compile(r"^namespaces/[^/]+/tables/[^/]+/sign(\?|$)")
 _MAX_INTENT_LENGTH = 512
 _log = logging.getLogger("waybill")
 _rebase = ContextVar("waybill_rebase", default=False)
@@ -133,10 +134,10 @@ class Resender(ForkSafeAdapter):
         self._left_at = 0.0
 
     def send(self, request: PreparedRequest, *args: Any, **options: Any) -> Response:
-        url = str(request.url)
-        path = url.removeprefix(next(node for node in self._nodes if url.lower().startswith(node.lower() + "/")))
-        signs = _SIGNER.search(path) is not None
-        is_change = request.method in ("POST", "DELETE") and not signs and not path.startswith(_POSTS_THAT_READ)
+        path = self._path_of(request)
+        endpoint = _PREFIX.sub("", path)
+        signs = _SIGNER.search(endpoint) is not None
+        is_change = request.method in ("POST", "DELETE") and not signs and not endpoint.startswith(_POSTS_THAT_READ)
         if CLIENT in request.headers:
             # Forked workers inherit one name, and under it they would use up each other's turns.
             request.headers[CLIENT] = f"{request.headers[CLIENT]!s}-{os.getpid()}"
@@ -181,6 +182,10 @@ class Resender(ForkSafeAdapter):
                 unanswered += 1
                 time.sleep(random.uniform(0, min(0.05 + (time.monotonic() - start) / 10, 2)))
 
+    def _path_of(self, request: PreparedRequest) -> str:
+        url = str(request.url)
+        return url.removeprefix(next(node for node in self._nodes if url.lower().startswith(node.lower() + "/")))
+
     def _leave(self, index: int, stay_near: bool) -> None:
         """Only a request's first resend looks for a preferred node, since their whole zone may have failed."""
         near = [other for other in self._near if other != index]
@@ -190,7 +195,8 @@ class Resender(ForkSafeAdapter):
     def _require_same_steps(self, repeat: PreparedRequest, args: tuple[Any, ...], options: dict[str, Any]) -> None:
         """An earlier release takes any change under a landed number for its repeat, and keeps no intent."""
         headers = {name: value for name, value in repeat.headers.items() if name not in (KEY, INTENT, "Content-Length")}
-        url = f"{self._nodes[0]}/v1/keys/{repeat.headers[KEY]!s}?own=true"
+        start = _PREFIX.match(self._path_of(repeat))
+        url = f"{self._nodes[0]}{start[0] if start else '/v1/'}keys/{repeat.headers[KEY]!s}?own=true"
         try:
             answer = self.send(Request("GET", url, headers).prepare(), *args, **options)
             landed = answer.json()

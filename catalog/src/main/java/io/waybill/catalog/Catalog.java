@@ -152,7 +152,8 @@ public final class Catalog {
                 settings.archives(),
                 settings.checkDataFiles(),
                 new Parallel(platform),
-                ledger::mayDeleteFiles);
+                ledger::mayDeleteFiles,
+                shared.caches);
         Manifests manifests = new Manifests(warehouse, platform.random(), settings.cacheBytes() / 3);
 
         this.memory = shared.memory;

@@ -50,6 +50,9 @@ class ProtectionTest {
             waybill.profile=streaming                                   | waybill.profile=none waybill.managed=true
             waybill.profile=streaming                                   | waybill.managed=false
             waybill.profile=streaming                                   | history.expire.max-snapshot-age-ms=1000
+            waybill.locked-properties=waybill.rebase.enabled            | waybill.rebase.enabled=true
+            waybill.locked-properties=a,waybill.rebase.*                | waybill.locked-properties=b waybill.rebase.enabled=true
+            waybill.locked-properties=write.* write.merge.isolation-level=serializable | write.merge.isolation-level=snapshot
             gc.enabled=false                                            | gc.enabled=true
             gc.enabled=false                                            | gc.enabled=yes waybill.expire.enabled=true
             """)
@@ -161,6 +164,47 @@ class ProtectionTest {
         Caller writer = catalog.caller(catalog.newKey(), catalog.newKey(), null).with(WRITER);
         return catalog.owner.handle(
                 catalog.request(operation, operation == Operation.COMMIT_TABLE ? "t" : "", body, writer));
+    }
+
+    @Test
+    void aLockKeepsATablesOwnPropertiesAsItWasCreatedWithThem() {
+        setOnNamespace("waybill.locked-properties=write.*");
+        assertThat(asWriter(
+                                Operation.CREATE_TABLE,
+                                creating("write.format.default=orc").toString())
+                        .status())
+                .isEqualTo(200);
+        catalog.create("t", Map.of("write.format.default", "orc", "waybill.locked-properties", "owner"));
+
+        for (String change : List.of(
+                "write.format.default=avro", "write.upsert.enabled=true", "owner=me", "waybill.locked-properties=a")) {
+            assertForbidden(asWriter(Operation.COMMIT_TABLE, setting(change).toString()));
+        }
+        assertForbidden(
+                asWriter(
+                        Operation.COMMIT_TABLE,
+                        "{\"requirements\": [], \"updates\": [{\"action\": \"remove-properties\", \"removals\": [\"write.format.default\"]}]}"));
+        assertThat(asWriter(
+                                Operation.COMMIT_TABLE,
+                                setting("write.format.default=orc comment=free").toString())
+                        .status())
+                .isEqualTo(200);
+        assertThat(catalog.send(
+                                Operation.COMMIT_TABLE,
+                                "t",
+                                setting("write.format.default=avro").toString())
+                        .status())
+                .isEqualTo(200);
+    }
+
+    @Test
+    void aWriterCannotMoveATableAwayFromALock() {
+        setOnNamespace("waybill.locked-properties=owner");
+        catalog.send(Operation.CREATE_NAMESPACE, "", "{\"namespace\": [\"other\"]}");
+        catalog.create("t", Map.of());
+
+        assertForbidden(asWriter(Operation.RENAME_TABLE, """
+                {"source": {"namespace": ["db"], "name": "t"}, "destination": {"namespace": ["other"], "name": "t"}}"""));
     }
 
     private static void assertForbidden(Reply reply) {

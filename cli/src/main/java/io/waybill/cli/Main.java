@@ -12,6 +12,7 @@ import io.waybill.cli.admin.PrincipalCommands;
 import io.waybill.cli.admin.PropertiesCommand;
 import io.waybill.cli.admin.TableCommands;
 import io.waybill.cli.admin.UpkeepCommands;
+import io.waybill.cli.admin.WarehouseCommands;
 import io.waybill.server.ConfigException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -36,6 +37,7 @@ import picocli.CommandLine.ScopeType;
             DownCommand.class,
             ClusterCommands.class,
             MemberCommands.class,
+            WarehouseCommands.class,
             TableCommands.class,
             UpkeepCommands.class,
             PropertiesCommand.class,

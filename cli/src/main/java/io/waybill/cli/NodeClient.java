@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Suppliers;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
@@ -13,6 +14,7 @@ import io.waybill.protocol.Keys;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.URI;
+import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
@@ -27,6 +29,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLContext;
 import org.apache.iceberg.util.JsonUtil;
@@ -34,19 +38,24 @@ import org.apache.iceberg.util.JsonUtil;
 /** Calls the HTTP API of the first node that answers. Whatever goes wrong is a {@link Failure}. */
 public final class NodeClient {
     private static final HttpClient PLAIN = builder().build();
-    private static final Pattern AUTHENTICATION = Pattern.compile("^/v1/(oauth|admin/(principals|groups|grants))");
+    private static final Pattern AUTHENTICATION =
+            Pattern.compile("^/v1/(w-\\w+/)?(oauth|admin/(principals|groups|grants))");
+    private static final Pattern OF_A_WAREHOUSE =
+            Pattern.compile("^/v1/(?!oauth/|nodes|config|admin/(?!principals|groups|grants))");
     private static final Duration READINESS_WAIT = Duration.ofSeconds(5);
 
     private final List<URI> nodes;
     private final Duration timeout;
     private final HttpClient http;
     private final String token;
+    private final Supplier<String> prefix;
 
     public NodeClient(List<URI> nodes, Duration timeout) {
-        this(nodes, timeout, PLAIN, "");
+        this(nodes, timeout, PLAIN, "", () -> "");
     }
 
-    private NodeClient(List<URI> nodes, Duration timeout, HttpClient http, String token) {
+    private NodeClient(List<URI> nodes, Duration timeout, HttpClient http, String token, Supplier<String> prefix) {
+        this.prefix = prefix;
         this.http = http;
         this.token = token;
         this.nodes = List.copyOf(nodes);
@@ -54,11 +63,19 @@ public final class NodeClient {
     }
 
     public NodeClient trusting(SSLContext authority) {
-        return new NodeClient(nodes, timeout, builder().sslContext(authority).build(), token);
+        return new NodeClient(nodes, timeout, builder().sslContext(authority).build(), token, prefix);
     }
 
     public NodeClient withToken(String bearer) {
-        return new NodeClient(nodes, timeout, http, bearer);
+        return new NodeClient(nodes, timeout, http, bearer, prefix);
+    }
+
+    /** Sends the calls that are about one warehouse to this one. Its prefix is asked for when the first of those is made. */
+    public NodeClient in(String warehouse) {
+        Supplier<String> asked = () -> get("/v1/config?warehouse=" + URLEncoder.encode(warehouse, UTF_8))
+                .at("/overrides/prefix")
+                .asText("");
+        return warehouse.isEmpty() ? this : new NodeClient(nodes, timeout, http, token, Suppliers.memoize(asked::get));
     }
 
     /**
@@ -75,7 +92,7 @@ public final class NodeClient {
                 .filter(node -> requireNonNull(ready.get(node)).join())
                 .findFirst()
                 .ifPresent(first -> Collections.rotate(order, -order.indexOf(first)));
-        return new NodeClient(order, timeout, http, token);
+        return new NodeClient(order, timeout, http, token, prefix);
     }
 
     private CompletableFuture<Boolean> isReady(URI node) {
@@ -122,10 +139,13 @@ public final class NodeClient {
         if (!token.isEmpty()) {
             request.header("Authorization", "Bearer " + token);
         }
+        Matcher start = OF_A_WAREHOUSE.matcher(path);
+        String target =
+                start.find() && !prefix.get().isEmpty() ? start.replaceFirst("/v1/" + prefix.get() + "/") : path;
         List<String> silent = new ArrayList<>();
         for (URI node : nodes) {
             try {
-                request.uri(URI.create(node + path)).timeout(timeout);
+                request.uri(URI.create(node + target)).timeout(timeout);
                 return read(node, http.send(request.build(), BodyHandlers.ofString()));
             } catch (ConnectException | HttpConnectTimeoutException e) {
                 silent.add(node + " (cannot connect)");

@@ -1,5 +1,7 @@
 package io.waybill.client;
 
+import static java.util.Objects.requireNonNull;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import io.waybill.client.MetadataFiles.Filed;
 import io.waybill.client.transport.Answer;
@@ -265,7 +267,7 @@ final class RemoteTable {
     }
 
     private Version fetch(Detail detail, boolean withFile) {
-        Version cached = cache.getIfPresent(name);
+        Version cached = cache.getIfPresent(requireNonNull(sender.routeOf(name)));
         Version since =
                 cached != null && cached.hasHistory() && (!held.hasHistory() || cached.isAfter(held)) ? cached : held;
         String query = "file=" + withFile;
@@ -279,7 +281,7 @@ final class RemoteTable {
         heed(changes.forbidsDeletion());
         Version loaded = since.with(changes, restOf(changes));
         if (loaded != cached) {
-            cache.put(name, loaded);
+            cache.put(requireNonNull(sender.routeOf(name)), loaded);
         }
         return loaded;
     }

@@ -7,6 +7,7 @@ import io.waybill.client.transport.RestAdapter;
 import io.waybill.client.transport.RetryPolicy;
 import io.waybill.client.transport.Sender;
 import io.waybill.client.transport.Transport;
+import io.waybill.protocol.Headers;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.HashMap;
@@ -198,11 +199,14 @@ final class Wiring implements Function<Map<String, String>, RESTClient>, Closeab
 
     private Sender newSender(Map<String, String> properties) {
         Connection shared = requireNonNull(connection);
+        Map<String, String> headers = new HashMap<>(RESTUtil.configHeaders(properties));
+        // Waybill's own endpoints go by it, also where an application has set the prefix and no warehouse.
+        headers.computeIfAbsent(Headers.PREFIX, name -> properties.get("prefix"));
         return new Sender(
                 shared.nodes,
                 decorator.apply(shared.http),
                 retries != null ? retries : RetryPolicy.of(properties),
-                RESTUtil.configHeaders(properties),
+                headers,
                 AuthSession.EMPTY,
                 login);
     }

@@ -38,5 +38,11 @@ public final class Headers {
     /** Reply: the node that received the request, by which a load balancer learns where an {@link #OWNER} is. */
     public static final String NODE = "Waybill-Node";
 
+    /**
+     * The warehouse's prefix, for a path that has none. {@code /v1/config} has clients send it, since Waybill's own of 0.5.0 leave
+     * the prefix out when they look a key up or follow events, and would get the first warehouse's.
+     */
+    public static final String PREFIX = "Waybill-Prefix";
+
     private Headers() {}
 }

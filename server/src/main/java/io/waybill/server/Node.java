@@ -60,6 +60,8 @@ import io.waybill.server.warehouses.OpenWarehouse;
 import io.waybill.server.warehouses.OpenWarehouses;
 import io.waybill.server.warehouses.Rounds;
 import io.waybill.server.warehouses.Secrets;
+import io.waybill.server.warehouses.WarehouseApi;
+import io.waybill.server.warehouses.WarehouseEditor;
 import io.waybill.storage.LocalFileIO;
 import io.waybill.storage.PacedPolling;
 import io.waybill.storage.Storage;
@@ -77,6 +79,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -115,6 +118,7 @@ public final class Node implements AutoCloseable {
     private final Platform platform;
     private final Secrets secrets;
     private final OpenWarehouses warehouses;
+    private final WarehouseEditor warehouseEditor;
     private final Catalogs catalogs;
     private final HealthGauges healthGauges;
     private final Events events;
@@ -167,6 +171,8 @@ public final class Node implements AutoCloseable {
         WarehouseOpener opener = new WarehouseOpener(
                 config, security, secrets, ledger, access, metrics, halfOfTheCores(), seams.clock());
         warehouses = openWarehouses(ledger, opener);
+        warehouseEditor = new WarehouseEditor(
+                ledger, access, new WarehouseSites(config, security.authenticates()), secrets, this::memberIds);
         catalogs = new Catalogs(ledger, warehouses);
         events = new Events(ledger, platform);
         Function<Request, Reply> atOwner = access.atOwner(metrics.atOwner(catalogs::handle));
@@ -263,6 +269,8 @@ public final class Node implements AutoCloseable {
                 Admission.atEntry(router::route, catalogs::isReplay, new Loops(Threads.nextRounds(vertx)))::enter);
         all.addAll(cluster.routes());
         all.addAll(access.routes());
+        all.addAll(
+                new WarehouseApi(warehouseEditor, config.catalog().warehouses().getFirst()).routes());
         all.add(Route.of(
                 "GET /v1/events",
                 Route.Access.READER,
@@ -299,6 +307,10 @@ public final class Node implements AutoCloseable {
     }
 
     private void listen() {
+        refreshWarehouses(problem -> {
+            release();
+            throw new ConfigException(problem);
+        });
         int port = config.self().httpPort();
         try {
             listener.listen(vertx, security.serverOptions(certificates));
@@ -317,7 +329,8 @@ public final class Node implements AutoCloseable {
         readZones();
         liveness.start();
         repeat(NEGOTIATION_PAUSE, this::introduce);
-        repeat(OpenWarehouses.REFRESH_PAUSE, warehouses::refresh);
+        repeat(OpenWarehouses.REFRESH_PAUSE, () -> refreshWarehouses(Node::halt));
+        repeat(SWEEP_PAUSE, () -> warehouseEditor.eraseDropped(warehouses.rows()));
         Stream.of(Chore.values())
                 .flatMap(chore -> inEachWarehouse(liveness::owns, (catalog, owns) -> catalog.sweep(chore, owns)))
                 .forEach(sweep -> repeat(SWEEP_PAUSE, sweep));
@@ -368,16 +381,28 @@ public final class Node implements AutoCloseable {
                 row -> opener.open(row, first, this::askOwner, inProportion));
     }
 
+    /** This node's settings may have come to name what is a warehouse's, which would let the first one reach its files. */
+    private void refreshWarehouses(Consumer<String> stop) {
+        try {
+            if (warehouses.refresh()) {
+                warehouses.rows().stream()
+                        .filter(row -> !row.isDropped())
+                        .forEach(row -> warehouseEditor.sites().requireApart(row.name(), row.location()));
+            }
+        } catch (IllegalArgumentException e) {
+            stop.accept("This node's settings clash with a warehouse of the cluster. " + e.getMessage());
+        }
+    }
+
     private Stream<HealthScan> healthScans() {
         return warehouses.stream().map(OpenWarehouse::health);
     }
 
-    /** Tells the cluster which formats this node knows, where it is, and which keys it has. */
+    /** Tells the cluster which formats this node knows, and where it is. */
     private void introduce() {
         try {
             Parallel.await(format.negotiate(memberIds()));
             MemberZones.declare(raft, config.id(), zone);
-            secrets.declare(raft, config.id());
         } catch (UnavailableException e) {
             LOG.debug("The cluster's format and this node's zone are left for the next try", e);
         }
@@ -390,6 +415,7 @@ public final class Node implements AutoCloseable {
                 .thenCompose(_ -> format.negotiateOnce(memberIds()))
                 .thenCompose(_ -> raft.sign())
                 .thenRun(this::readZones)
+                .thenCompose(_ -> secrets.declare(raft, config.id()))
                 .thenCompose(_ -> seals.agreeWithCluster())
                 .thenCompose(_ -> archiveSeals.agreeWithCluster())
                 .thenCompose(_ -> access.agreeWithCluster());

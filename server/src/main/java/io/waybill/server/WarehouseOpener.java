@@ -62,13 +62,14 @@ record WarehouseOpener(
 
     /** One after the first. */
     OpenWarehouse open(WarehouseRow row, Catalog first, Function<Request, Reply> toOwner, Runnable giveWay) {
-        Map<String, String> settings = Maps.transformEntries(
-                row.settings(), (name, value) -> WarehouseSettings.isSecret(name) ? secrets.decrypt(value) : value);
+        Map<String, String> settings = Maps.transformEntries(row.settings(), secrets::inTheClear);
         NodeConfig config =
                 WarehouseSettings.apply(node, security.authenticates(), row.location(), Map.copyOf(settings));
         FileIO storage = Storage.open(List.of(row.location()), config.storage());
         if (storage instanceof LocalFileIO directory) {
             directory.requireSeal(row.location(), row.seal());
+            // The node's user may read and write much that the warehouse's writers may not.
+            directory.confineTo(row.location());
         } else if (storage instanceof LeanS3FileIO s3) {
             s3.hedge(Uploads::isWrittenOnce);
         }

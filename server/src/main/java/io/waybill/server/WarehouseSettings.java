@@ -15,7 +15,7 @@ import java.util.regex.Pattern;
  * <p>An identity goes only to the store that it is for. So a warehouse with an endpoint of its own must bring keys, and takes
  * none of the node's settings for storage. One with only keys of its own takes the node's store, but not its role or KMS keys.
  */
-final class WarehouseSettings {
+public final class WarehouseSettings {
     private static final int MAX_SETTINGS = 200;
     private static final int MAX_LENGTH = 8192;
     private static final String KEY_ID = "storage.s3.access-key-id";
@@ -41,7 +41,7 @@ final class WarehouseSettings {
     private WarehouseSettings() {}
 
     /** Whether a setting is stored encrypted, and never shown. */
-    static boolean isSecret(String name) {
+    public static boolean isSecret(String name) {
         return KEYS.contains(name) && !name.equals(KEY_ID);
     }
 
@@ -49,7 +49,7 @@ final class WarehouseSettings {
      * Whether a warehouse's own admin may make a change. It may replace the warehouse's keys with others. All else says where nodes
      * connect, as whom, or what clients do with their tokens, and is for the cluster's admins.
      */
-    static boolean onlyReplacesKeys(Map<String, String> before, Map<String, String> after) {
+    public static boolean onlyReplacesKeys(Map<String, String> before, Map<String, String> after) {
         return before.containsKey(KEY_ID)
                 && after.containsKey(KEY_ID)
                 && Maps.filterKeys(before, name -> !KEYS.contains(name))

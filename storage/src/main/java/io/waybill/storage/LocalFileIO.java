@@ -30,6 +30,7 @@ public final class LocalFileIO extends WholeFileIO {
     private static final Pattern DRAFT = Pattern.compile("\\.[-\\p{XDigit}]{36}\\.tmp");
 
     private transient volatile @Nullable List<Volume> volumes;
+    private transient volatile @Nullable Path fence;
 
     /**
      * From now on, fails for these directories whenever their volumes are away.
@@ -48,6 +49,11 @@ public final class LocalFileIO extends WholeFileIO {
     /** From now on, also fails for a directory whenever it lacks this seal. */
     public void requireSeal(String warehouse, String name) {
         require(new Volume(pathOf(warehouse).normalize(), name));
+    }
+
+    /** From now on, fails for any file that a symbolic link leads to outside this directory. */
+    public void confineTo(String directory) {
+        fence = pathOf(directory);
     }
 
     private synchronized void require(Volume volume) {
@@ -167,7 +173,16 @@ public final class LocalFileIO extends WholeFileIO {
         for (Volume volume : volumes()) {
             volume.requireMountedFor(file);
         }
+        Path directory = fence;
+        if (directory != null && !nearestThatExists(file).toRealPath().startsWith(directory.toRealPath())) {
+            throw new IOException("A symbolic link leads it out of " + directory);
+        }
         return file;
+    }
+
+    private static Path nearestThatExists(Path file) {
+        Path parent = file.getParent();
+        return parent == null || Files.exists(file) ? file : nearestThatExists(parent);
     }
 
     private static Path pathOf(String location) {

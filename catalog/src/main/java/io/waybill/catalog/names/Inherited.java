@@ -17,6 +17,7 @@ import io.waybill.tables.state.WindowRule;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -144,6 +145,15 @@ public final class Inherited {
         }
         String profile = own.get(Profile.PROPERTY);
         return Profile.isStreaming(profile != null ? profile : nearest(above, Profile.PROPERTY)) ? implied : null;
+    }
+
+    /** The value at each level that has one, the nearest first. */
+    List<String> along(String property) {
+        Parallel.await(current);
+        return levels.get().stream()
+                .map(level -> level.get(property))
+                .filter(Objects::nonNull)
+                .toList();
     }
 
     /**

@@ -28,7 +28,8 @@ import org.apache.iceberg.catalog.TableIdentifier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What keeps a table's files and history, by the settings in force. Only an admin of the table may loosen it.
+ * What keeps a table's files and history, by the settings in force. Only an admin of the table may loosen it, or change what
+ * its {@link PropertyLocks} hold.
  *
  * <p>The rule compares results and not requests, so it is the same for a property that is set, removed or covered, and for a
  * table that is created under a namespace's settings or moved away from them. It holds for a table that is managed, that the
@@ -86,6 +87,8 @@ public final class Protection {
             Managed managed = managedAt(transaction, name);
             new Protection(managed, after, main)
                     .requireAtLeast(new Protection(managed, own, keepsRetention ? main : mainBefore), caller, name);
+            requireUnlocked(
+                    new PropertyLocks(managed.inherited(), before == null ? null : own), managed, after, caller, name);
         }
     }
 
@@ -96,6 +99,7 @@ public final class Protection {
             Managed managed = managedAt(transaction, name);
             new Protection(managed, properties, null)
                     .requireAtLeast(new Protection(managed, Map.of(), null), caller, name);
+            requireUnlocked(new PropertyLocks(managed.inherited(), null), managed, properties, caller, name);
         }
     }
 
@@ -111,10 +115,20 @@ public final class Protection {
         Definition.Placement table = Definition.placement(transaction.uncheckedRows(), tableId);
         Map<String, String> own = table == null ? Map.of() : table.properties();
         if (!caller.clearance().administers(from)) {
-            new Protection(managedAt(transaction, to), own, null)
-                    .requireAtLeast(new Protection(managedAt(transaction, from), own, null), caller, from);
+            Managed left = managedAt(transaction, from);
+            Managed entered = managedAt(transaction, to);
+            new Protection(entered, own, null).requireAtLeast(new Protection(left, own, null), caller, from);
+            requireUnlocked(new PropertyLocks(left.inherited(), own), entered, own, caller, from);
         }
         checkCreate(transaction, caller, to, own);
+    }
+
+    private static void requireUnlocked(
+            PropertyLocks before, Managed managed, Map<String, String> own, Caller caller, TableIdentifier name) {
+        before.brokenBy(new PropertyLocks(managed.inherited(), own)).ifPresent(property -> {
+            throw needsAdmin(
+                    caller, name, "alter %s, which is locked (%s)".formatted(property, PropertyLocks.PROPERTY));
+        });
     }
 
     private void requireAtLeast(Protection before, Caller caller, TableIdentifier name) {

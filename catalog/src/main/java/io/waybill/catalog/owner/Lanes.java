@@ -1,47 +1,73 @@
 package io.waybill.catalog.owner;
 
 import com.google.common.cache.CacheBuilder;
-import com.google.common.cache.CacheLoader;
-import com.google.common.cache.LoadingCache;
 import com.google.common.primitives.Ints;
 import io.waybill.catalog.Waits;
 import io.waybill.ledger.Ledger;
+import io.waybill.tables.memory.SharedCaches;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 
-/** A node's lanes, bounded in bytes. A lane that is evicted in mid-use merely becomes a second owner for a moment. */
+/**
+ * A warehouse's lanes, bounded in bytes together with the node's others. A lane that is evicted in mid-use merely becomes a second
+ * owner for a moment.
+ */
 final class Lanes {
-    private final LoadingCache<Long, Lane> lanes;
+    private final SharedCaches.Part<Long, Lane> lanes;
+    private final Function<Long, Lane> newLane;
     private final long cacheBytes;
+    private final boolean takesStock;
+    private final AtomicReference<Stock> lastStock;
 
-    Lanes(Ledger ledger, Waits waits, long cacheBytes) {
+    /**
+     * What the node has cached.
+     *
+     * @param versions by table
+     * @param spareBytes what is free, less a quarter of the cache for the tables in it to grow into
+     */
+    record Stock(Map<Long, Long> versions, AtomicLong spareBytes) {}
+
+    Lanes(Ledger ledger, Waits waits, SharedCaches caches, long cacheBytes) {
         this.cacheBytes = cacheBytes;
-        this.lanes = CacheBuilder.newBuilder()
-                // One segment, so that a single table may take most of the cache. Reads take no lock.
-                .concurrencyLevel(1)
-                .maximumWeight(cacheBytes)
-                .weigher((Long _, Lane lane) -> Ints.saturatedCast(lane.weight()))
-                .build(CacheLoader.from(tableId -> new Lane(tableId, ledger, waits, this::reweigh)));
+        this.lanes = caches.of(
+                "lanes",
+                () -> CacheBuilder.newBuilder()
+                        // One segment, so that a single table may take most of the cache. Reads take no lock.
+                        .concurrencyLevel(1)
+                        .maximumWeight(cacheBytes)
+                        .weigher((Object _, Lane lane) -> Ints.saturatedCast(lane.weight()))
+                        .build()
+                        .asMap());
+        this.newLane = tableId -> new Lane(tableId, ledger, waits, this::reweigh);
+        this.takesStock = caches.isFirst();
+        this.lastStock =
+                caches.once("stock of lanes", () -> new AtomicReference<>(new Stock(Map.of(), new AtomicLong())));
     }
 
     Lane of(long tableId) {
-        return lanes.getUnchecked(tableId);
+        return lanes.computeIfAbsent(tableId, newLane);
     }
 
-    /** By table, the version that is cached. Asking does not count as a use, which would keep a table in the cache. */
-    Map<Long, Long> versions() {
-        Map<Long, Long> versions = new HashMap<>();
-        lanes.asMap().forEach((tableId, lane) -> versions.put(tableId, lane.cachedVersion()));
-        return versions;
-    }
-
-    /** What is free, less a quarter of the cache for the tables in it to grow into. */
-    long spareBytes() {
-        return cacheBytes * 3 / 4
-                - lanes.asMap().values().stream().mapToLong(Lane::weight).sum();
+    /**
+     * Asking does not count as a use, which would keep a table in the cache. It means a look at every lane of the node, so the
+     * other warehouses go by what the first last found.
+     */
+    Stock stock() {
+        if (takesStock) {
+            Stock stock = new Stock(new HashMap<>(), new AtomicLong(cacheBytes * 3 / 4));
+            lanes.valuesOfTheNode().forEach(lane -> {
+                stock.versions.put(lane.tableId(), lane.cachedVersion());
+                stock.spareBytes.addAndGet(-lane.weight());
+            });
+            lastStock.set(stock);
+        }
+        return lastStock.get();
     }
 
     private void reweigh(Lane lane) {
-        lanes.asMap().replace(lane.tableId(), lane, lane);
+        lanes.replace(lane.tableId(), lane, lane);
     }
 }

@@ -82,7 +82,7 @@ public final class Pipeline {
         this.platform = platform;
         this.waits = new Waits(platform);
         this.inFlight = new InFlightCommits(ledger);
-        this.lanes = new Lanes(ledger, waits, cacheBytes);
+        this.lanes = new Lanes(ledger, waits, warehouse.caches(), cacheBytes);
         this.locks = new TableLocks(waits);
         this.censuses = new Censuses(ledger, manifests, platform, this::preview);
     }

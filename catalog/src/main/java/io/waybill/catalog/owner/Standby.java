@@ -13,7 +13,6 @@ import io.waybill.tables.state.TableState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Predicate;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.jspecify.annotations.Nullable;
@@ -46,23 +45,22 @@ public final class Standby {
     }
 
     public void warm(Predicate<TableIdentifier> isNextOwner) {
-        Map<Long, Long> cached = lanes.versions();
+        Lanes.Stock stock = lanes.stock();
         List<Long> due = new ArrayList<>();
         Changed.forEach(ledger.rows(), table -> {
             if (isNextOwner.test(table.name())) {
                 due.add(table.tableId());
             }
         });
-        long spareBytes = lanes.spareBytes();
         for (List<Long> some : Lists.partition(due, TABLES_BETWEEN_PAUSES)) {
             platform.giveWay();
             long beganNanos = platform.nanoTime();
             for (long tableId : some) {
-                if (spareBytes <= 0) {
+                if (stock.spareBytes().get() <= 0) {
                     return;
                 }
-                if (isFarBehind(tableId, cached.get(tableId))) {
-                    spareBytes -= read(tableId);
+                if (isFarBehind(tableId, stock.versions().get(tableId))) {
+                    stock.spareBytes().addAndGet(-read(tableId));
                 }
             }
             platform.after(Duration.ofNanos(2 * (platform.nanoTime() - beganNanos)))

@@ -100,7 +100,9 @@ public final class WarehouseRows {
     public static boolean mayBeErased(Ledger ledger, WarehouseRow warehouse) {
         long longAgo =
                 ledger.now() - Dropped.RETENTION.toMillis() - Standstills.millisWithin(ledger, Dropped.RETENTION);
-        return warehouse.droppedAtMillis() < longAgo && !holdsItsLocation(ledger.rows(), warehouse);
+        return warehouse.isDropped()
+                && warehouse.droppedAtMillis() < longAgo
+                && !holdsItsLocation(ledger.rows(), warehouse);
     }
 
     public static void erase(Transaction transaction, WarehouseId id) {

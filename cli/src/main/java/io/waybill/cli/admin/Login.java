@@ -4,9 +4,10 @@ import io.waybill.cli.Failure;
 import io.waybill.cli.NodeClient;
 import java.util.HashMap;
 import java.util.Map;
+import org.apache.iceberg.CatalogProperties;
 import picocli.CommandLine.Option;
 
-/** The options for a cluster with TLS and authentication. Variables keep secrets out of the process list. */
+/** The options for a cluster with TLS, authentication or several warehouses. Variables keep secrets out of the process list. */
 final class Login {
     @Option(
             names = "--credential",
@@ -26,6 +27,12 @@ final class Login {
             description = "The authority that signed the nodes' certificates, as PEM. Default: WAYBILL_CA.")
     private String authority = System.getenv().getOrDefault("WAYBILL_CA", "");
 
+    @Option(
+            names = "--warehouse",
+            paramLabel = "NAME",
+            description = "The warehouse of the tables, principals or grants. Default: the first.")
+    private String warehouse = "";
+
     NodeClient apply(NodeClient plain) {
         if (!token.strip().matches("\\p{Graph}*")) {
             throw new Failure.Usage("A token is one word of ASCII, without 'Bearer' or line breaks.");
@@ -33,7 +40,8 @@ final class Login {
         NodeClient client =
                 (authority.isEmpty() ? plain : plain.trusting(Trust.contextFor(authority))).preferringReady();
         return client.withToken(
-                token.isBlank() && !credential.isBlank() ? client.logIn(credential.strip()) : token.strip());
+                        token.isBlank() && !credential.isBlank() ? client.logIn(credential.strip()) : token.strip())
+                .in(warehouse);
     }
 
     /** The same, for an Iceberg client. */
@@ -43,6 +51,9 @@ final class Login {
             properties.put("token", token.strip());
         } else if (!credential.isBlank()) {
             properties.put("credential", credential.strip());
+        }
+        if (!warehouse.isEmpty()) {
+            properties.put(CatalogProperties.WAREHOUSE_LOCATION, warehouse);
         }
         if (!authority.isEmpty()) {
             properties.putAll(Trust.clientPropertiesFor(authority));

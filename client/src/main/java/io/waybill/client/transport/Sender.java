@@ -1,7 +1,9 @@
 package io.waybill.client.transport;
 
 import io.waybill.protocol.Headers;
+import io.waybill.protocol.Ownership;
 import io.waybill.protocol.Problem;
+import io.waybill.protocol.WarehouseId;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -10,6 +12,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
+import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.exceptions.CleanableFailure;
 import org.apache.iceberg.exceptions.CommitStateUnknownException;
 import org.apache.iceberg.exceptions.RESTException;
@@ -50,7 +53,7 @@ public record Sender(
         long start = System.nanoTime();
         boolean inDoubt = sentBefore;
         boolean justLoggedIn = false;
-        URI node = nodes.pick(call.table(), null);
+        URI node = nodes.pick(routeOf(call.table()), null);
         for (int failures = 1; ; failures++) {
             Exception failure;
             Answer answer = null;
@@ -80,8 +83,14 @@ public record Sender(
             }
             Duration elapsed = Duration.ofNanos(System.nanoTime() - start);
             pause(call, failures, elapsed, shed ? retryAfter(answer) : Duration.ZERO, failure);
-            node = nodes.pick(call.table(), shed ? null : node);
+            node = nodes.pick(routeOf(call.table()), shed ? null : node);
         }
+    }
+
+    /** What tells a table from those of its name in other warehouses, and decides its owner. */
+    public @Nullable TableIdentifier routeOf(@Nullable TableIdentifier table) {
+        WarehouseId warehouse = WarehouseId.ofPrefix(headers.getOrDefault(Headers.PREFIX, ""));
+        return table == null || warehouse == null ? table : Ownership.routeOf(warehouse, table);
     }
 
     /** Sends once, to a server outside the cluster such as an identity provider. */

@@ -135,21 +135,25 @@ final class SecureCluster implements AutoCloseable {
 
     /** @param login "credential" or "token" */
     <C extends RESTCatalog> C open(C catalog, String login, String value) {
-        catalog.initialize(
-                "secure",
-                Map.of(
-                        "uri",
-                        uri(0).toString(),
-                        login,
-                        value,
-                        "rest.auth.type",
-                        "oauth2",
-                        "oauth2-server-uri",
-                        uri(0) + "/v1/oauth/tokens",
-                        "io-impl",
-                        LocalFileIO.class.getName(),
-                        "rest.client.tls.configurer-impl",
-                        Trust.class.getName()));
+        return open(catalog, login, value, Map.of());
+    }
+
+    <C extends RESTCatalog> C open(C catalog, String login, String value, Map<String, String> more) {
+        Map<String, String> properties = new HashMap<>(Map.of(
+                "uri",
+                uri(0).toString(),
+                login,
+                value,
+                "rest.auth.type",
+                "oauth2",
+                "oauth2-server-uri",
+                uri(0) + "/v1/oauth/tokens",
+                "io-impl",
+                LocalFileIO.class.getName(),
+                "rest.client.tls.configurer-impl",
+                Trust.class.getName()));
+        properties.putAll(more);
+        catalog.initialize("secure", properties);
         return catalog;
     }
 

@@ -125,7 +125,7 @@ class SecurityTest {
             }
             assertThat(call(stranger, route)).as(endpoint).isEqualTo(403);
             if (!endpoint.matches(
-                    "GET /(metrics|v1/(config|catalog|events|nodes|namespaces|table-health|table-search|keys/.*|admin/grants))|.*/metrics")) {
+                    "GET /(metrics|v1/(config|catalog|events|nodes|namespaces|table-health|table-search|keys/.*|admin/(grants|warehouses)))|.*/metrics")) {
                 assertThat(call(neighbour, route)).as(endpoint).isEqualTo(403);
             }
         }

@@ -130,6 +130,7 @@ public final class IcebergApi {
     private Reply config(Call call) {
         Front front = fronts.askedBy(call);
         Delegation delegation = front.delegation();
+        String prefix = front.id().prefix();
         ObjectNode config = JsonUtil.mapper().createObjectNode();
         // Reports would be dropped, and a stock client sends one for every commit and scan.
         ObjectNode defaults = config.putObject("defaults")
@@ -141,7 +142,7 @@ public final class IcebergApi {
         front.clientProperties().forEach(defaults::put);
         (front.id().isFirst()
                         ? namesOfFirst.overridesFor(call)
-                        : Map.of(Call.PREFIX, front.id().prefix()))
+                        : Map.of(Call.PREFIX, prefix, "header." + Headers.PREFIX, prefix))
                 .forEach(config.putObject("overrides")::put);
         config.put("idempotency-key-lifetime", Ledger.KEY_LIFETIME.toString());
         ArrayNode listed = config.putArray("endpoints");
@@ -179,8 +180,9 @@ public final class IcebergApi {
 
     private Request request(Operation operation, Call call, UUID spareKey) {
         Map<String, String> parameters = new HashMap<>(call.query());
-        // The path alone says which warehouse is meant.
-        parameters.compute(Request.PREFIX, (_, _) -> emptyToNull(call.variable(Call.PREFIX)));
+        // The query cannot say which warehouse is meant.
+        parameters.compute(
+                Request.PREFIX, (_, _) -> emptyToNull(call.warehouse().prefix()));
         String version = call.header("If-None-Match");
         if (version != null) {
             parameters.put("if-none-match", version);

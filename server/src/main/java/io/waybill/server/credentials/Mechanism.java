@@ -22,6 +22,13 @@ public abstract class Mechanism implements AutoCloseable {
         return Map.of();
     }
 
+    /**
+     * Blocks until it knows that it can give access below a location.
+     *
+     * @throws IllegalArgumentException if it cannot
+     */
+    public void tryOut(String location) {}
+
     @Override
     public void close() {}
 }

@@ -7,6 +7,7 @@ import com.google.common.base.Strings;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.RateLimiter;
+import io.waybill.catalog.Principal;
 import io.waybill.catalog.Reply;
 import io.waybill.catalog.names.TableDirectories;
 import io.waybill.ledger.UnavailableException;
@@ -30,6 +31,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.catalog.TableIdentifier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -141,6 +143,20 @@ public final class Vending extends Mechanism {
                     }
                     return handler.apply(call, permit);
                 });
+    }
+
+    @Override
+    public void tryOut(String location) {
+        TableDirectories nothing = new TableDirectories(List.of(location + "/_waybill/none"), List.of(), true);
+        try {
+            var _ = mint(new Permit(
+                    Principal.named("trial"), Privilege.READ, TableIdentifier.of("none"), null, nothing, false));
+        } catch (IOException e) {
+            throw new IllegalArgumentException(
+                    "No keys can be vended with these settings. For a store without STS, set credentials.mode to signing or off. "
+                            + e.getMessage(),
+                    e);
+        }
     }
 
     @Override

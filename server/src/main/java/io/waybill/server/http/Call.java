@@ -3,6 +3,7 @@ package io.waybill.server.http;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.vertx.core.MultiMap;
 import io.waybill.catalog.Principal;
+import io.waybill.protocol.Headers;
 import io.waybill.protocol.Problem;
 import io.waybill.protocol.WarehouseId;
 import java.io.IOException;
@@ -31,8 +32,14 @@ public record Call(
     /** The variable that holds a warehouse's prefix, which may follow {@code /v1/} in any path. */
     public static final String PREFIX = "prefix";
 
+    /** The one that the path names, or else {@link Headers#PREFIX}. */
     public WarehouseId warehouse() {
-        return Objects.requireNonNull(WarehouseId.ofPrefix(variable(PREFIX)));
+        String inPath = variables.get(PREFIX);
+        WarehouseId id = WarehouseId.ofPrefix(inPath != null ? inPath : header(Headers.PREFIX, ""));
+        if (id == null) {
+            throw new Rejection(Problem.BAD_REQUEST, Headers.PREFIX + " must be the prefix that /v1/config has given");
+        }
+        return id;
     }
 
     /** A segment of the path, or empty if the route has none of that name. */

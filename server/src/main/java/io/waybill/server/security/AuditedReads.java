@@ -68,7 +68,7 @@ final class AuditedReads implements AutoCloseable {
         long now = clock.millis();
         String principal = call.principal().name();
         String user = call.query().getOrDefault(TokenGate.END_USER, "");
-        String prefix = call.variable(Call.PREFIX);
+        String prefix = call.warehouse().prefix();
         Hasher hasher = hash.newHasher().putLong(now / MINUTE_MILLIS).putInt(operation.hashCode());
         for (String text : List.of(principal, user, prefix, namespace, name)) {
             hasher.putInt(text.length()).putUnencodedChars(text);

@@ -8,11 +8,15 @@ import io.waybill.ledger.Rows;
 import io.waybill.protocol.WarehouseId;
 import io.waybill.server.security.Grant.Level;
 import io.waybill.server.security.RuleRows.Account;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What the rules say about whole warehouses, and what becomes of the rules when one ends. */
 public final class WarehouseAccess {
+    /** After this, no node goes by rules from before a change. */
+    public static final Duration TIME_TO_SPREAD = RuleBook.MAX_AGE;
+
     /** On a cluster without authentication. */
     static final WarehouseAccess OPEN = new WarehouseAccess(null);
 

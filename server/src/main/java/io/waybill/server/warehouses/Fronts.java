@@ -44,6 +44,10 @@ public record Fronts(Ledger ledger, OpenWarehouses warehouses, WarehouseNames na
         }
         throw Parallel.await(access.shows(WarehouseId.FIRST, call.principal()))
                 ? namesOfFirst.unknown(name)
-                : new Rejection(Problem.NO_SUCH_WAREHOUSE, "There is no warehouse '%s'".formatted(name));
+                : unknown(name);
+    }
+
+    static Rejection unknown(String name) {
+        return new Rejection(Problem.NO_SUCH_WAREHOUSE, "There is no warehouse '%s'".formatted(name));
     }
 }

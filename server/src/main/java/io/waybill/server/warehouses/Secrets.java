@@ -2,6 +2,7 @@ package io.waybill.server.warehouses;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.hash.Hashing;
 import com.nimbusds.jose.EncryptionMethod;
@@ -12,17 +13,19 @@ import com.nimbusds.jose.JWEObject;
 import com.nimbusds.jose.Payload;
 import com.nimbusds.jose.crypto.DirectDecrypter;
 import com.nimbusds.jose.crypto.DirectEncrypter;
-import io.waybill.catalog.keys.Transaction;
 import io.waybill.catalog.warehouses.WarehouseRows;
+import io.waybill.ledger.Command;
+import io.waybill.ledger.Edit;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Rows;
-import io.waybill.tables.files.Parallel;
+import io.waybill.server.WarehouseSettings;
 import java.text.ParseException;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Encrypts warehouses' storage secrets before they reach the log, and so the nodes' disks, backups and the archive. The keys are in
@@ -44,14 +47,13 @@ public final class Secrets {
         }
     }
 
-    /** Records which keys a member has, unless the rows say so already. */
-    public void declare(Ledger ledger, String member) {
+    /** Records which keys a member has, unless the rows say so already. It does not block. */
+    public CompletableFuture<?> declare(Ledger ledger, String member) {
         byte[] own = String.join(",", keys.keySet()).getBytes(UTF_8);
-        if (!Arrays.equals(own, declaredBy(member, ledger.rows()))) {
-            Transaction transaction = new Transaction(ledger.rows());
-            transaction.put(WarehouseRows.keysOf(member), own);
-            Parallel.await(ledger.propose(transaction.command(null)));
-        }
+        return Arrays.equals(own, declaredBy(member, ledger.rows()))
+                ? completedFuture(null)
+                : ledger.propose(
+                        new Command(null, List.of(), List.of(new Edit.Put(WarehouseRows.keysOf(member), own))));
     }
 
     /** Refuses to go on if some member could not read what this node encrypts. */
@@ -67,7 +69,17 @@ public final class Secrets {
         checkArgument(lacking.isEmpty(), "The members %s lack the first of this node's 'secrets.keys'", lacking);
     }
 
-    String encrypt(String secret) {
+    /** A setting's value as the ledger holds it. */
+    String stored(String name, String value) {
+        return WarehouseSettings.isSecret(name) ? encrypt(value) : value;
+    }
+
+    /** @throws IllegalArgumentException if the setting is a secret for which this node lacks the key */
+    public String inTheClear(String name, String stored) {
+        return WarehouseSettings.isSecret(name) ? decrypt(stored) : stored;
+    }
+
+    private String encrypt(String secret) {
         JWEObject sealed = new JWEObject(
                 new JWEHeader.Builder(JWEAlgorithm.DIR, EncryptionMethod.A256GCM)
                         .keyID(keys.firstEntry().getKey())
@@ -81,8 +93,7 @@ public final class Secrets {
         return sealed.serialize();
     }
 
-    /** @throws IllegalArgumentException if this node lacks the key */
-    public String decrypt(String stored) {
+    private String decrypt(String stored) {
         try {
             JWEObject sealed = JWEObject.parse(stored);
             byte[] key = keys.get(sealed.getHeader().getKeyID());

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.regex.Pattern;
 
 /** In a warehouse that is a directory, a symbolic link gives a file a second name that no comparison of names can see. */
-final class Links {
+public final class Links {
     /** Java has no classes for these errors, which say that a name leads to no file. */
     private static final Pattern LEADS_NOWHERE =
             Pattern.compile("Not a directory|Too many levels of symbolic links|File name too long");
@@ -61,7 +61,7 @@ final class Links {
     }
 
     /** Follows links as far as the node may look. It cannot delete in a directory that is closed to it either. */
-    static Path realPathOf(Path path) {
+    public static Path realPathOf(Path path) {
         try {
             return path.toRealPath();
         } catch (NoSuchFileException | AccessDeniedException _) {

@@ -15,6 +15,7 @@ import io.waybill.protocol.Problem;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.memory.Content;
 import io.waybill.tables.memory.Reservation;
+import io.waybill.tables.memory.SharedCaches;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -69,6 +70,7 @@ public final class Warehouse {
     private final boolean checkDataFiles;
     private final Parallel parallel;
     private final BooleanSupplier mayDelete;
+    private final SharedCaches caches;
     private final Map<String, Write> writing = new ConcurrentHashMap<>();
     private final AtomicLong writesBegun = new AtomicLong();
     private final AtomicLong lastLateWrite = new AtomicLong();
@@ -85,7 +87,7 @@ public final class Warehouse {
 
     public Warehouse(
             FileIO io, List<String> roots, boolean checkDataFiles, Parallel parallel, BooleanSupplier mayDelete) {
-        this(io, roots, List.of(), checkDataFiles, parallel, mayDelete);
+        this(io, roots, List.of(), checkDataFiles, parallel, mayDelete, new SharedCaches());
     }
 
     public Warehouse(
@@ -94,7 +96,9 @@ public final class Warehouse {
             List<String> archives,
             boolean checkDataFiles,
             Parallel parallel,
-            BooleanSupplier mayDelete) {
+            BooleanSupplier mayDelete,
+            SharedCaches caches) {
+        this.caches = caches;
         this.ownFolders = Stream.concat(roots.stream(), archives.stream())
                 .map(root -> LocationUtil.stripTrailingSlash(root) + "/_waybill")
                 .toList();
@@ -116,6 +120,11 @@ public final class Warehouse {
 
     public boolean checksDataFiles() {
         return checkDataFiles;
+    }
+
+    /** Where to keep what has been read from it. */
+    public SharedCaches caches() {
+        return caches;
     }
 
     public Parallel parallel() {

@@ -2,7 +2,6 @@ package io.waybill.tables.manifest;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.files.CriticalSection;
@@ -10,6 +9,7 @@ import io.waybill.tables.files.StorageException;
 import io.waybill.tables.files.Uploads;
 import io.waybill.tables.memory.NoRoom;
 import io.waybill.tables.memory.Reservation;
+import io.waybill.tables.memory.SharedCaches;
 import io.waybill.tables.state.Definition;
 import io.waybill.tables.state.Draft;
 import io.waybill.tables.state.KnownDirectories;
@@ -53,19 +53,10 @@ public final class ManifestMerger {
 
     private final Manifests manifests;
     private final Set<Long> running = ConcurrentHashMap.newKeySet();
-    private final Cache<Long, Ready> ready = CacheBuilder.newBuilder()
-            .maximumWeight(MAX_READY_BYTES)
-            .weigher((Long _, Ready it) -> it.merge.results.stream()
-                            .mapToInt(result -> result.bytes().length)
-                            .sum()
-                    + 400 * it.merge.sources.size())
-            .build();
+    private final SharedCaches.Part<Long, Ready> ready;
 
     /** Manifests that could not be merged lately. The smallest are chosen first, so they would spoil every merge. */
-    private final Cache<String, Boolean> failed = CacheBuilder.newBuilder()
-            .maximumSize(MAX_FAILED)
-            .expireAfterWrite(RETRY_FAILED_AFTER)
-            .build();
+    private final SharedCaches.Part<String, Boolean> failed;
 
     private record Merge(Definition table, List<Manifest> sources, List<NewManifest> results) {
         /** Null if the list has lost one of the sources. */
@@ -90,13 +81,28 @@ public final class ManifestMerger {
 
     public ManifestMerger(Manifests manifests) {
         this.manifests = manifests;
+        SharedCaches caches = manifests.warehouse().caches();
+        this.ready = caches.weighed(
+                "merges",
+                MAX_READY_BYTES,
+                it -> it.merge.results.stream()
+                                .mapToLong(result -> result.bytes().length)
+                                .sum()
+                        + 400L * it.merge.sources.size());
+        this.failed = caches.of(
+                "failed merges",
+                () -> CacheBuilder.newBuilder()
+                        .maximumSize(MAX_FAILED)
+                        .expireAfterWrite(RETRY_FAILED_AFTER)
+                        .<Object, Boolean>build()
+                        .asMap());
     }
 
     /** Returns the manifests that a new snapshot should carry over from its parent. */
     public List<Manifest> shorten(Draft draft, long snapshotId, List<Manifest> list, Uploads uploads) {
         long tableId = draft.tableId();
         Definition table = draft.definition();
-        Ready done = ready.asMap().remove(tableId);
+        Ready done = ready.remove(tableId);
         List<Manifest> shorter = done != null && done.suits(draft) ? done.merge.applyTo(list, uploads) : null;
         if (shorter != null) {
             return shorter;
@@ -159,7 +165,7 @@ public final class ManifestMerger {
         return manifest.keyMetadata() == null
                 && manifest.partitionSpecId() == table.metadata().defaultSpecId()
                 && (table.formatVersion() < 3 || !manifest.isData() || manifest.firstRowId() != null)
-                && failed.getIfPresent(manifest.path()) == null;
+                && failed.get(manifest.path()) == null;
     }
 
     /** Several manifests to merge, or else one to split, or none. */

@@ -4,6 +4,7 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.files.Warehouse;
+import io.waybill.tables.memory.SharedCaches;
 import io.waybill.tables.state.Definition;
 import io.waybill.tables.state.KnownDirectories;
 import java.util.HexFormat;
@@ -39,7 +40,7 @@ public final class Manifests {
      * By path, the last manifests that this node has merged or rewritten. A hot table gets one in less time than it takes
      * to fetch one, so a validated commit that had to fetch them would never catch up with the head.
      */
-    private final Cache<String, byte[]> built;
+    private final SharedCaches.Part<String, byte[]> built;
 
     public Manifests(Warehouse warehouse, RandomGenerator random, long cacheBytes) {
         this.warehouse = warehouse;
@@ -48,15 +49,16 @@ public final class Manifests {
         this.lists = new AtomicLong(random.nextLong());
         this.parents = new Parents(warehouse, cacheBytes - cacheBytes / 5 - 2 * (cacheBytes / 10));
         this.removals = new Removals(this, cacheBytes / 10);
-        this.built = CacheBuilder.newBuilder()
-                .maximumWeight(cacheBytes / 10)
-                .weigher((String _, byte[] file) -> 400 + file.length)
-                .build();
-        this.recent = CacheBuilder.newBuilder()
-                .weakKeys()
-                .maximumWeight(cacheBytes / 5)
-                .weigher((Manifest _, AvroFile file) -> 400 + (int) file.size())
-                .build();
+        this.built = warehouse.caches().weighed("built manifests", cacheBytes / 10, file -> 400L + file.length);
+        this.recent = warehouse
+                .caches()
+                .once(
+                        "recent manifests",
+                        () -> CacheBuilder.newBuilder()
+                                .weakKeys()
+                                .maximumWeight(cacheBytes / 5)
+                                .weigher((Manifest _, AvroFile file) -> 400 + (int) file.size())
+                                .build());
     }
 
     public Warehouse warehouse() {
@@ -235,7 +237,7 @@ public final class Manifests {
     /** Null unless it can be read without a wait for storage. */
     public @Nullable AvroFile atHand(Manifest manifest) {
         AvroFile small = recent.getIfPresent(manifest);
-        byte[] stored = small == null ? built.getIfPresent(manifest.path()) : null;
+        byte[] stored = small == null ? built.get(manifest.path()) : null;
         return stored == null ? small : AvroFile.open(manifest.path(), stored);
     }
 

@@ -1,11 +1,10 @@
 package io.waybill.tables.manifest;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import io.waybill.tables.Receipt;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.files.Parallel;
 import io.waybill.tables.files.Warehouse;
+import io.waybill.tables.memory.SharedCaches;
 import io.waybill.tables.state.KnownDirectories;
 import io.waybill.tables.state.Lineage;
 import io.waybill.tables.state.SnapshotInfo;
@@ -21,13 +20,13 @@ public final class Parents {
     private final Warehouse warehouse;
 
     // Apart, so that a busy table's old lists do not push out the heads of quiet tables.
-    private final Cache<Receipt, Listed> heads;
-    private final Cache<Receipt, Listed> superseded;
+    private final SharedCaches.Part<Receipt, Listed> heads;
+    private final SharedCaches.Part<Receipt, Listed> superseded;
 
     Parents(Warehouse warehouse, long cacheBytes) {
         this.warehouse = warehouse;
-        this.heads = cache(cacheBytes - cacheBytes / 8);
-        this.superseded = cache(cacheBytes / 8);
+        this.heads = warehouse.caches().weighed("heads", cacheBytes - cacheBytes / 8, Parents::weigh);
+        this.superseded = warehouse.caches().weighed("superseded", cacheBytes / 8, Parents::weigh);
     }
 
     /** Null if there is to be no parent, or if a table's first snapshot names one from wherever its history began. */
@@ -95,7 +94,7 @@ public final class Parents {
             heads.put(added.receipt(), added);
         }
         Receipt receipt = receiptOf(table, added.snapshot().parentId());
-        Listed parent = receipt == null ? null : heads.asMap().remove(receipt);
+        Listed parent = receipt == null ? null : heads.remove(receipt);
         if (parent != null) {
             superseded.put(parent.receipt(), parent);
         }
@@ -111,8 +110,8 @@ public final class Parents {
         if (receipt == null) {
             return null;
         }
-        Listed head = heads.getIfPresent(receipt);
-        return head != null ? head : superseded.getIfPresent(receipt);
+        Listed head = heads.get(receipt);
+        return head != null ? head : superseded.get(receipt);
     }
 
     /** Null unless the table has the snapshot. */
@@ -121,11 +120,7 @@ public final class Parents {
         return landed != null && landed.retained() ? landed.receipt() : null;
     }
 
-    private static Cache<Receipt, Listed> cache(long bytes) {
-        return CacheBuilder.newBuilder()
-                .maximumWeight(bytes)
-                .weigher(
-                        (Receipt _, Listed it) -> BYTES_PER_SNAPSHOT + it.list().size() * BYTES_PER_MANIFEST)
-                .build();
+    private static long weigh(Listed snapshot) {
+        return BYTES_PER_SNAPSHOT + (long) snapshot.list().size() * BYTES_PER_MANIFEST;
     }
 }

@@ -1,8 +1,7 @@
 package io.waybill.tables.manifest;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import io.waybill.tables.Receipt;
+import io.waybill.tables.memory.SharedCaches;
 import io.waybill.tables.state.Definition;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,8 +23,8 @@ public final class Removals {
 
     private final Manifests manifests;
     private final long maxBytesPerManifest;
-    private final Cache<Receipt, List<Manifest>> lists;
-    private final Cache<Key, List<Removed>> files;
+    private final SharedCaches.Part<Receipt, List<Manifest>> lists;
+    private final SharedCaches.Part<Key, List<Removed>> files;
 
     /** A file is decoded for a format and a type of partition, and both can change. */
     private record Key(Receipt snapshot, String manifest, int formatVersion, StructType partition) {}
@@ -39,20 +38,18 @@ public final class Removals {
     Removals(Manifests manifests, long cacheBytes) {
         this.manifests = manifests;
         this.maxBytesPerManifest = Math.min(cacheBytes / 8, 64 << 20);
-        this.lists = CacheBuilder.newBuilder()
-                .maximumWeight(cacheBytes / 4)
-                .weigher((Receipt _, List<Manifest> list) -> BYTES_PER_ENTRY * (1 + list.size()))
-                .build();
-        this.files = CacheBuilder.newBuilder()
-                .maximumWeight(cacheBytes - cacheBytes / 4)
-                .weigher((Key _, List<Removed> all) -> BYTES_PER_ENTRY
-                        + (int) all.stream().mapToLong(Removed::heapBytes).sum())
-                .build();
+        SharedCaches caches = manifests.warehouse().caches();
+        this.lists = caches.weighed("removing lists", cacheBytes / 4, list -> BYTES_PER_ENTRY * (1L + list.size()));
+        this.files = caches.weighed(
+                "removed files",
+                cacheBytes - cacheBytes / 4,
+                all -> BYTES_PER_ENTRY
+                        + all.stream().mapToLong(Removed::heapBytes).sum());
     }
 
     /** Those of a snapshot's own manifests that mark files as deleted. */
     public List<Manifest> manifestsOf(Receipt snapshot, String manifestList, Runnable beforeRead) {
-        List<Manifest> known = lists.getIfPresent(snapshot);
+        List<Manifest> known = lists.get(snapshot);
         if (known != null) {
             return known;
         }
@@ -77,7 +74,7 @@ public final class Removals {
             BiConsumer<FileEntry, ContentFile<?>> visitor) {
         StructType partition = DecodedFile.specOf(table, manifest).partitionType();
         Key key = new Key(snapshot, manifest.path(), table.formatVersion(), partition);
-        List<Removed> known = files.getIfPresent(key);
+        List<Removed> known = files.get(key);
         if (known != null) {
             known.forEach(it -> visitor.accept(it.entry, it.file));
             return;

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * ones leave, and a thousand take no more than one. A warehouse finds only the entries that came through its own door.
  */
 public final class SharedCaches {
-    private final Map<String, ConcurrentMap<Object, ?>> byName;
+    private final Map<String, Object> byName;
 
     /** Null for the first door, whose keys are stored as they are. */
     private final @Nullable Object owner;
@@ -26,7 +26,7 @@ public final class SharedCaches {
         this(new ConcurrentHashMap<>(), null);
     }
 
-    private SharedCaches(Map<String, ConcurrentMap<Object, ?>> byName, @Nullable Object owner) {
+    private SharedCaches(Map<String, Object> byName, @Nullable Object owner) {
         this.byName = byName;
         this.owner = owner;
     }
@@ -36,10 +36,19 @@ public final class SharedCaches {
         return new SharedCaches(byName, new Object());
     }
 
-    /** @param make gives the node's cache of that name, the first time that any warehouse asks for it */
+    public boolean isFirst() {
+        return owner == null;
+    }
+
+    /** The node's one thing of a name, which is made when the first warehouse asks for it. */
     @SuppressWarnings("unchecked") // One place in the code uses each name.
+    public <T> T once(String name, Supplier<T> make) {
+        return (T) byName.computeIfAbsent(name, _ -> make.get());
+    }
+
+    /** This warehouse's part of the node's cache of a name. */
     public <K, V> Part<K, V> of(String name, Supplier<ConcurrentMap<Object, V>> make) {
-        return new Part<>((ConcurrentMap<Object, V>) byName.computeIfAbsent(name, _ -> make.get()), owner);
+        return new Part<>(once(name, make), owner);
     }
 
     /** One that evicts the least recently used entries. */

@@ -19,6 +19,7 @@ final class PropertyNames {
             "full-metadata-log.enabled",
             "history.window",
             "history.window-ms",
+            "locked-properties",
             "managed",
             "managed.beside-unreadable.enabled",
             "managed.grace-ms",

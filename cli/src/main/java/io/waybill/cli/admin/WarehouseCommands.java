@@ -1,0 +1,98 @@
+package io.waybill.cli.admin;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Maps;
+import io.waybill.cli.Failure;
+import java.io.IOException;
+import java.io.Reader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "warehouse",
+        description = "List or change the warehouses, each with its own names, storage and grants.")
+public final class WarehouseCommands {
+    static final String WAREHOUSES = "/v1/admin/warehouses";
+
+    /** A warehouse's settings, which are named as a node's are. */
+    static final class Settings {
+        @Option(
+                names = "--set",
+                paramLabel = "KEY=VALUE",
+                description =
+                        "A storage.*, credentials.* or client.* setting, such as storage.s3.endpoint=https://host.")
+        Map<String, String> given = new HashMap<>();
+
+        @Option(
+                names = "--settings",
+                paramLabel = "FILE",
+                description = "A properties file of settings. Use it for secrets, since others can see a command line.")
+        @Nullable
+        Path file;
+
+        Map<String, String> all() {
+            Properties read = new Properties();
+            if (file != null) {
+                try (Reader in = Files.newBufferedReader(file)) {
+                    read.load(in);
+                } catch (IOException | IllegalArgumentException e) {
+                    throw new Failure.Usage("Cannot read the settings in " + file + ": " + e);
+                }
+            }
+            Map<String, String> all = new HashMap<>(Maps.transformValues(Maps.fromProperties(read), String::strip));
+            all.putAll(given);
+            return all;
+        }
+    }
+
+    @Command(description = "List the warehouses in which you have a grant. With --json, also the settings of yours.")
+    void list(@Mixin Remote remote) {
+        remote.table(remote.client().get(WAREHOUSES).path("warehouses"), "name", "location", "prefix");
+    }
+
+    @Command(description = "Create a warehouse. Without settings it uses the nodes' own store and identity.")
+    void create(
+            @Mixin Remote remote,
+            @Parameters(paramLabel = "NAME") String name,
+            @Option(
+                            names = "--location",
+                            required = true,
+                            paramLabel = "URI",
+                            description = "s3://bucket/path or a directory, apart from every other warehouse's.")
+                    String location,
+            @Mixin Settings settings) {
+        JsonNode created = remote.patientClient()
+                .post(WAREHOUSES, Map.of("name", name, "location", location, "settings", settings.all()));
+        remote.done("Created the warehouse %s in %s. Clients choose it with warehouse=%1$s."
+                .formatted(name, created.path("location").asText()));
+    }
+
+    @Command(description = "Change a warehouse's settings. Its own admins may replace its keys.")
+    void alter(
+            @Mixin Remote remote,
+            @Parameters(paramLabel = "NAME") String name,
+            @Mixin Settings settings,
+            @Option(names = "--unset", paramLabel = "KEY", description = "A setting to remove.") @Nullable
+                    List<String> unset) {
+        List<String> removals = unset == null ? new ArrayList<>() : unset;
+        remote.patientClient()
+                .post(WAREHOUSES + Names.segment(name), Map.of("updates", settings.all(), "removals", removals));
+        remote.done("Altered the warehouse " + name + ".");
+    }
+
+    @Command(description = "Drop a warehouse that has no tables or views, with its namespaces, grants and principals.")
+    void drop(@Mixin Remote remote, @Parameters(paramLabel = "NAME") String name) {
+        remote.client().delete(WAREHOUSES + Names.segment(name));
+        remote.done("Dropped the warehouse " + name + ".");
+    }
+}
