@@ -13,7 +13,8 @@ final class ModeOptions {
 
     @Option(
             names = "--defaults",
-            description = "Gives no consent to rebase, and has stock workers send their engines' summaries.")
+            description =
+                    "Gives no consent to rebase but the hot tables' profile, and has stock workers send their engines' summaries.")
     boolean defaults;
 
     @Option(

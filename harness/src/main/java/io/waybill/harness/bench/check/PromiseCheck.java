@@ -141,8 +141,9 @@ public final class PromiseCheck {
 
     /** A window hides nothing from Waybill's client, so it excuses none of that client's refusals. */
     private boolean mayHaveLostItsBase(Deed deed) {
-        return layout.mayExpire()
-                || (layout.hasWindow() && groups.get(deed.event().group()).client() != Group.Client.NATIVE);
+        return layout.mayExpire(deed.effect().table())
+                || (layout.hasWindow(deed.effect().table())
+                        && groups.get(deed.event().group()).client() != Group.Client.NATIVE);
     }
 
     private void compareParts(Deed part, boolean landed, BiConsumer<Breach, String> report) {

@@ -63,9 +63,11 @@ final class Commit implements Errand {
         try {
             sendUntilLanded();
         } finally {
-            boolean mayRebase = stage.layout().mayRebase(operation());
-            parts.forEach(
-                    part -> strictBases.put(part.change().table(), client.strictBases(part.witness(), mayRebase)));
+            for (Part part : parts) {
+                int table = part.change().table();
+                strictBases.put(
+                        table, client.strictBases(part.witness(), stage.layout().mayRebase(table, operation())));
+            }
         }
     }
 

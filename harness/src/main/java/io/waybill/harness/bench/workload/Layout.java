@@ -7,6 +7,7 @@ import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
 import io.waybill.harness.bench.workload.Workload.Range;
 import io.waybill.harness.bench.workload.Workload.TableSet;
+import io.waybill.tables.state.Profile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -16,6 +17,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Gatherers;
@@ -39,6 +41,7 @@ import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.deletes.BaseDVFileWriter;
 import org.apache.iceberg.deletes.DVFileWriter;
 import org.apache.iceberg.io.FileIO;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A run's tables, numbered from 0 in the order of their sets, and the names of their files.
@@ -56,7 +59,7 @@ public final class Layout {
     /** Above the number of any operation. */
     private static final long NEXT_FILE = 1L << 53;
 
-    private record Definition(int columns, int format, boolean nested) {}
+    private record Definition(int columns, int format, boolean nested, Map<String, String> properties) {}
 
     private record Shape(int set, Definition definition, int snapshots, Namespace namespace) {}
 
@@ -65,22 +68,24 @@ public final class Layout {
     private final Map<Definition, TableMetadata> blanks = new ConcurrentHashMap<>();
     private final Multiset<Namespace> namespaces = LinkedHashMultiset.create();
     private final String root;
-    private final Map<String, String> properties;
 
-    public Layout(Workload workload, String namespace, String root, Map<String, String> properties) {
+    /** @param propertiesOf gives those of a set's tables */
+    public Layout(
+            Workload workload, String namespace, String root, Function<TableSet, Map<String, String>> propertiesOf) {
         this.setNames = workload.sets().stream().map(TableSet::name).toList();
 
         this.root = root;
-        this.properties = properties;
         RandomGenerator random = new SplittableRandom(workload.seed());
         Interner<Definition> definitions = Interners.newStrongInterner();
         for (int index = 0; index < setNames.size(); index++) {
             TableSet set = workload.sets().get(index);
             List<Namespace> homes = namespaces(namespace, index, Math.min(set.namespaces(), set.count()));
+            Map<String, String> properties = propertiesOf.apply(set);
             for (int n = 0; n < set.count(); n++) {
                 Namespace home = homes.get(n % homes.size());
                 namespaces.add(home);
-                Definition definition = new Definition(logUniform(set.columns(), random), set.format(), set.nested());
+                Definition definition =
+                        new Definition(logUniform(set.columns(), random), set.format(), set.nested(), properties);
                 shapes.add(new Shape(index, definitions.intern(definition), logUniform(set.snapshots(), random), home));
             }
         }
@@ -121,29 +126,35 @@ public final class Layout {
                 .toArray();
     }
 
-    /** Whether the tables' properties let the catalog put a stock client's commit on a newer snapshot than its base. */
-    public boolean mayRebase(Operation operation) {
-        return Boolean.parseBoolean(properties.getOrDefault("waybill.rebase.enabled", "true"))
-                && (isOn("waybill.rebase.over-appends")
+    /** Whether a table's properties let the catalog put a stock client's commit on a newer snapshot than its base. */
+    public boolean mayRebase(int table, Operation operation) {
+        return !"false".equalsIgnoreCase(setting(table, "waybill.rebase.enabled"))
+                && (isOn(table, "waybill.rebase.over-appends")
                         || switch (operation) {
                             case OVERWRITE -> false;
-                            case DELETE -> "snapshot".equals(properties.get(TableProperties.DELETE_ISOLATION_LEVEL));
+                            case DELETE -> "snapshot".equals(setting(table, TableProperties.DELETE_ISOLATION_LEVEL));
                             default -> true;
                         });
     }
 
     /** Whether they let the catalog expire snapshots by itself during a run. */
-    public boolean mayExpire() {
-        return isOn("waybill.expire.enabled")
-                || (isOn("waybill.managed") && properties.containsKey(TableProperties.MAX_SNAPSHOT_AGE_MS));
+    public boolean mayExpire(int table) {
+        return isOn(table, "waybill.expire.enabled")
+                || (isOn(table, "waybill.managed") && setting(table, TableProperties.MAX_SNAPSHOT_AGE_MS) != null);
     }
 
-    public boolean hasWindow() {
-        return properties.containsKey("waybill.history.window");
+    public boolean hasWindow(int table) {
+        return setting(table, "waybill.history.window") != null;
     }
 
-    private boolean isOn(String property) {
-        return Boolean.parseBoolean(properties.get(property));
+    private boolean isOn(int table, String property) {
+        return Boolean.parseBoolean(setting(table, property));
+    }
+
+    private @Nullable String setting(int table, String property) {
+        Map<String, String> own = shapes.get(table).definition().properties();
+        return own.getOrDefault(
+                property, Profile.isStreaming(own.get(Profile.PROPERTY)) ? Profile.IMPLIED.get(property) : null);
     }
 
     public int setOf(int table) {
@@ -201,7 +212,7 @@ public final class Layout {
     public TableMetadata blank(int table) {
         return blanks.computeIfAbsent(shapes.get(table).definition(), definition -> {
             Schema schema = Columns.schema(definition.columns(), definition.nested());
-            Map<String, String> all = new HashMap<>(properties);
+            Map<String, String> all = new HashMap<>(definition.properties());
             all.putIfAbsent(TableProperties.FORMAT_VERSION, Integer.toString(definition.format()));
             return TableMetadata.newTableMetadata(schema, spec(schema), SortOrder.unsorted(), root, all);
         });

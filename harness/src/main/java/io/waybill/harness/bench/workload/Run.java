@@ -6,6 +6,7 @@ import io.waybill.harness.bench.workload.Group.Phase;
 import io.waybill.harness.bench.workload.Workload.Range;
 import io.waybill.harness.bench.workload.Workload.TableSet;
 import io.waybill.storage.Storage;
+import io.waybill.tables.state.Profile;
 import java.net.URI;
 import java.util.HashMap;
 import java.util.List;
@@ -141,15 +142,23 @@ public record Run(
     }
 
     public Layout layout() {
+        return new Layout(driven(), namespace, root, this::propertiesOf);
+    }
+
+    private Map<String, String> propertiesOf(TableSet set) {
         Map<String, String> properties = new HashMap<>();
         if (mode.strict() || !mode.defaults()) {
             properties.put("waybill.rebase.enabled", Boolean.toString(!mode.strict()));
             properties.put("waybill.rebase.no-merges", "true");
             properties.put("waybill.rebase.no-overwrites", "true");
+        } else if (set.name().equals("hot") && target.waybill()) {
+            properties.put(Profile.PROPERTY, Profile.STREAMING);
+            properties.put("waybill.history.window-ms", "10000");
+            properties.put(Profile.UPKEEP, "false"); // The data files are placeholders.
         }
         // Else the tables would inherit the catalog's retention, of which the check knows nothing.
         properties.put("waybill.expire.enabled", "false");
         properties.putAll(mode.tableProperties());
-        return new Layout(driven(), namespace, root, properties);
+        return Map.copyOf(properties);
     }
 }

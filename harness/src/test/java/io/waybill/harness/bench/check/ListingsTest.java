@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 class ListingsTest {
     private final TableSet set = new TableSet("set", 3, new Range(1, 1), new Range(0, 0), 2, false, 2);
     private final Layout layout = new Layout(
-            new Workload(1, 1, 0, BlobLatency.NONE, 0, List.of(set), List.of(), List.of()), "run", "", Map.of());
+            new Workload(1, 1, 0, BlobLatency.NONE, 0, List.of(set), List.of(), List.of()), "run", "", _ -> Map.of());
     private final Findings breaches = new Findings();
     private final Listings listings = new Listings(layout, breaches);
 
