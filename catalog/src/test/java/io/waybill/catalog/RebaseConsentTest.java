@@ -178,6 +178,34 @@ class RebaseConsentTest {
                 .isEqualTo(200);
     }
 
+    /** The clock stands still, so a commit that waits out the turn never ends. */
+    @Test
+    void onAStreamingTableAppendsGoOnDuringAnUpdatesTurn() {
+        set(Profile.PROPERTY, Profile.STREAMING);
+        Prepared late = prepare(TRINO_UPDATE);
+        assertLands(prepare(FLINK_UPSERT));
+        Prepared insert = prepare(SPARK_INSERT);
+        ManualClock clock = new ManualClock();
+        Settings settings = new Settings(List.of(catalog.warehouse), true, 64 << 20, 1000);
+        catalog.owner = new Catalog(catalog.ledger, catalog.io, settings, clock, _ -> Reply.noContent());
+        BiFunction<Operation, Object, Integer> asWriter = (operation, body) -> catalog.owner
+                .handle(catalog.request(
+                        operation, "t", body.toString(), catalog.caller("writer", catalog.newKey(), null)))
+                .status();
+        assertThat(asWriter.apply(Operation.COMMIT_TABLE, late.request())).isEqualTo(409);
+        asWriter.apply(Operation.LOAD_TABLE, "");
+        Prepared retry = prepare(TRINO_UPDATE);
+
+        assertThat(CompletableFuture.runAsync(() -> {
+                    catalog.append("t");
+                    assertLands(insert);
+                }))
+                .succeedsWithin(Duration.ofSeconds(30));
+
+        assertThat(clock.runningTimers()).as("turns under way").isOne();
+        assertThat(asWriter.apply(Operation.COMMIT_TABLE, retry.request())).isEqualTo(200);
+    }
+
     @Test
     void anUpsertIsNotRebasedIfItDeletesByPositionInAnOlderFile() {
         set("format-version", "3");

@@ -124,6 +124,12 @@ final class Attempt {
         return lostRace;
     }
 
+    /** Whether it is to one table, and may be rebased past any append there. */
+    boolean passesAppends() {
+        Lane lane = targets.size() == 1 ? targets.getFirst().lane() : null;
+        return lane != null && targets.getFirst().change().passesAppends(lane.draft(lane.tip(), 0));
+    }
+
     boolean rebased() {
         return rebased;
     }

@@ -163,7 +163,9 @@ public final class Pipeline {
                     commit.caller().client(),
                     commit.changes().getFirst().change().snapshotId(),
                     outlook == Attempt.Outlook.MOVABLE,
-                    names.size() == 1 && commit.changes().getFirst().change().revalidates());
+                    names.size() == 1 && commit.changes().getFirst().change().revalidates(),
+                    names.size() == 1 && commit.changes().getFirst().change().onlyAppends(),
+                    outlook != Attempt.Outlook.MOVABLE && attempt.passesAppends());
             try (Turns.Pass pass = turns.pass(names, writer, outlook == Attempt.Outlook.DOOMED);
                     Step step = attempt.step()) {
                 attempts.add(step);

@@ -164,8 +164,9 @@ final class Claims {
     private Edit replace(Claimant claimant, Claim before, Loss loss, Pace pace, int owed) {
         long millis = Math.max(ledger.now(), before.notedMillis + 1);
         claims.put(claimant, new Claim(loss, millis, before.since, pace, owed, false, null));
-        // Another node takes whoever is owed a turn for proven.
-        boolean owedElsewhere = owed > 0 && pace.nextKind(loss.writer) != TurnKind.UNPROVEN;
+        // Another node takes whoever is owed a turn for proven, and for strict.
+        boolean owedElsewhere =
+                owed > 0 && !loss.writer.sharesTurns() && pace.nextKind(loss.writer) != TurnKind.UNPROVEN;
         return new ClaimNote(millis, owedElsewhere, pace.need()).toEdit(claimant);
     }
 

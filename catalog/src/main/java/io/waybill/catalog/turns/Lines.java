@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * been longest without one, and to that client's newest load, which is the furthest from its timeout. A turn that lapses
  * unused while appends wait puts its table in <em>debt</em>, which time pays off. A table that is deep in debt for one
  * {@link TurnKind} gives no turns of that kind. A table has a line only while something is happening on it.
+ *
+ * <p>All of this concerns only the commits that a turn's holder {@linkplain Writer#minds minds}. So at snapshot isolation no
+ * turn holds up an append, and all the appenders that wait have one turn together.
  */
 final class Lines {
     private static final int MAX_ACCOUNTS = 10_000;
@@ -64,8 +67,12 @@ final class Lines {
          */
         boolean waitsAt(Line line) {
             return line.current == null
-                    ? turnsWaited == 0 && !line.waiting.isEmpty()
-                    : turnsWaited < MAX_TURNS_WAITED && !line.current.wish.holder.covers(writer);
+                    ? turnsWaited == 0
+                            && !line.waiting.isEmpty()
+                            && line.waiting.stream().anyMatch(it -> it.wish.holder.minds(writer))
+                    : turnsWaited < MAX_TURNS_WAITED
+                            && line.current.wish.holder.minds(writer)
+                            && !line.current.wish.holder.covers(writer);
         }
     }
 
@@ -77,6 +84,7 @@ final class Lines {
         Turn current;
 
         int runningCommits;
+        int runningAppends;
         long lastTurnNanos;
 
         Line(long nowNanos) {
@@ -84,12 +92,24 @@ final class Lines {
         }
 
         long heldAppends() {
-            return heldCommits.stream().filter(it -> it.writer.movable()).count();
+            return heldCommits.stream().filter(it -> it.writer.landsUnaided()).count();
+        }
+
+        void run(Writer writer, int commits) {
+            runningCommits += commits;
+            runningAppends += writer.appends() ? commits : 0;
+        }
+
+        boolean isClearFor(Writer holder) {
+            return runningCommits == (holder.passesAppends() ? runningAppends : 0);
         }
     }
 
     private static final class Turn {
         Wish wish;
+        /** The holder and those who share its turn, until each has committed. */
+        final List<Writer> awaited = new ArrayList<>(1);
+
         final CompletableFuture<Boolean> granted = new CompletableFuture<>();
         CompletableFuture<Void> timer = NOW;
         int timersStopped;
@@ -99,6 +119,7 @@ final class Lines {
         Turn(Wish wish) {
             this.wish = wish;
             this.since = wish.since;
+            awaited.add(wish.holder);
         }
 
         void stopTimer() {
@@ -123,9 +144,9 @@ final class Lines {
         return entrant.admitted;
     }
 
-    synchronized void leave(TableIdentifier table) {
+    synchronized void leave(TableIdentifier table, Writer writer) {
         Line line = requireNonNull(lines.get(table));
-        line.runningCommits--;
+        line.run(writer, -1);
         advance(table, line);
     }
 
@@ -182,10 +203,13 @@ final class Lines {
         return line != null && line.current != null && line.current.wish.holder.covers(writer);
     }
 
-    /** Ends the client's turn, if it has it. */
+    /** Ends the client's turn, if it has it, once all who share it are done. */
     synchronized void end(TableIdentifier table, Writer writer) {
         Line line = lines.get(table);
-        if (line != null && line.current != null && line.current.wish.holder.covers(writer)) {
+        if (line != null
+                && line.current != null
+                && line.current.awaited.removeIf(it -> it.covers(writer))
+                && line.current.awaited.isEmpty()) {
             TurnKind kind = line.current.wish.kind;
             Duration took = Duration.ofNanos(platform.nanoTime() - line.current.startNanos);
             if (!kind.isLong()) {
@@ -241,14 +265,19 @@ final class Lines {
     }
 
     private void advance(TableIdentifier table, Line line) {
-        while (line.current == null && line.runningCommits == 0 && !line.waiting.isEmpty()) {
+        while (line.current == null && !line.waiting.isEmpty()) {
             Turn next = Collections.min(line.waiting.reversed(), Comparator.comparingLong(turn -> turn.since));
+            if (!line.isClearFor(next.wish.holder)) {
+                return;
+            }
             line.waiting.remove(next);
             boolean granted = canAfford(table, next.wish.kind);
             next.stopTimer();
             if (next.granted.complete(granted) && granted) {
                 start(table, line, next, false);
+                share(line, next);
                 moveSiblings(line, next);
+                admitUnminded(line, next.wish.holder);
             }
         }
         if (line.current == null && line.waiting.isEmpty()) {
@@ -257,6 +286,28 @@ final class Lines {
                 lines.remove(table);
             }
         }
+    }
+
+    private static void share(Line line, Turn turn) {
+        if (turn.wish.holder.sharesTurns()) {
+            for (Turn other : List.copyOf(line.waiting)) {
+                if (other.wish.holder.sharesTurns()) {
+                    line.waiting.remove(other);
+                    other.stopTimer();
+                    if (other.granted.complete(false)) {
+                        turn.awaited.add(other.wish.holder);
+                    }
+                }
+            }
+        }
+    }
+
+    /** Appends that waited for the sake of another turn, which has yet to start. */
+    private void admitUnminded(Line line, Writer holder) {
+        List<Entrant> free =
+                line.heldCommits.stream().filter(it -> !holder.minds(it.writer)).toList();
+        line.heldCommits.removeIf(it -> !holder.minds(it.writer));
+        free.forEach(this::admitOrHold);
     }
 
     /**
@@ -294,7 +345,7 @@ final class Lines {
                 return;
             }
         }
-        entrant.tables.forEach(table -> lineOf(table).runningCommits++);
+        entrant.tables.forEach(table -> lineOf(table).run(entrant.writer, 1));
         entrant.admitted.complete(null);
     }
 

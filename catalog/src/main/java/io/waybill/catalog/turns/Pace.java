@@ -43,10 +43,13 @@ record Pace(Duration need, Standing standing, @Nullable Grant lastTurn) {
             Duration sinceLoad,
             Revalidations.@Nullable Losses losses) {}
 
-    /** What the writer needs and as much again for slow storage, or zero if it would be too late anyway. */
-    Duration nextTurn(Duration shortest) {
+    /**
+     * What the writer needs and as much again for slow storage, or zero if it would be too late anyway. An appender that
+     * has lost only once has most likely met a rare delete, and just tries again.
+     */
+    Duration nextTurn(Writer writer, Duration shortest) {
         Duration risked = standing == Standing.UNPROVEN ? LONGEST_SHORT : LONGEST;
-        return need.compareTo(risked) > 0
+        return need.compareTo(risked) > 0 || (writer.sharesTurns() && standing == Standing.UNPROVEN)
                 ? Duration.ZERO
                 : Comparators.min(Comparators.max(shortest, need.multipliedBy(2)), risked);
     }

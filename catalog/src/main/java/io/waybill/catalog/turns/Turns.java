@@ -87,7 +87,7 @@ public final class Turns {
 
         /** The commit is no longer in its tables' queues, so the next turn need not wait for it. */
         public void leave() {
-            entered.forEach(lines::leave);
+            entered.forEach(table -> lines.leave(table, commit.writer()));
             entered = List.of();
         }
 
@@ -219,7 +219,10 @@ public final class Turns {
     private Lines.Wish wishOf(Claims.Claim claim, int tables) {
         Writer loser = claim.loss().writer();
         return new Lines.Wish(
-                loser, claim.pace().nextTurn(shortestFor(tables)), claim.pace().nextKind(loser), claim.since());
+                loser,
+                claim.pace().nextTurn(loser, shortestFor(tables)),
+                claim.pace().nextKind(loser),
+                claim.since());
     }
 
     /**

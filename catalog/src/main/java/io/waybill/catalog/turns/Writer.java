@@ -10,8 +10,21 @@ import org.jspecify.annotations.Nullable;
  * @param snapshotId which Iceberg's Java library keeps when it retries
  * @param movable whether the commit would be rebased, and so has no use for a turn unless it has lost one itself
  * @param revalidates whether a retry keeps that id, and may read each snapshot that has landed since its start
+ * @param appends whether it does nothing but append
+ * @param passesAppends whether it would be rebased past appends but not past everything, as at snapshot isolation
  */
-public record Writer(String client, @Nullable Long snapshotId, boolean movable, boolean revalidates) {
+public record Writer(
+        String client,
+        @Nullable Long snapshotId,
+        boolean movable,
+        boolean revalidates,
+        boolean appends,
+        boolean passesAppends) {
+    /** One whose turn holds up every other commit, and that every turn holds up. */
+    public Writer(String client, @Nullable Long snapshotId, boolean movable, boolean revalidates) {
+        this(client, snapshotId, movable, revalidates, false, false);
+    }
+
     Writer(String client, @Nullable Long snapshotId, boolean movable) {
         this(client, snapshotId, movable, false);
     }
@@ -23,7 +36,22 @@ public record Writer(String client, @Nullable Long snapshotId, boolean movable, 
     }
 
     Writer onAnyConnection() {
-        return new Writer(hostOf(client), snapshotId, movable, revalidates);
+        return new Writer(hostOf(client), snapshotId, movable, revalidates, appends, passesAppends);
+    }
+
+    /** Such writers cannot spoil each other's turns, so they have theirs together. */
+    boolean sharesTurns() {
+        return appends && passesAppends;
+    }
+
+    /** Whether it lands beside most commits, so that a turn which holds it up wastes its time. */
+    boolean landsUnaided() {
+        return movable || sharesTurns();
+    }
+
+    /** Whether this writer would lose if the other landed first. */
+    boolean minds(Writer other) {
+        return !(passesAppends && other.appends);
     }
 
     /** Whether a commit may use the turn that this writer lost a race for. */
@@ -31,6 +59,6 @@ public record Writer(String client, @Nullable Long snapshotId, boolean movable, 
         boolean sameSender = client.equals(other.client)
                 || client.equals(hostOf(other.client))
                 || other.client.equals(hostOf(client));
-        return sameSender && (!other.movable || Objects.equals(snapshotId, other.snapshotId));
+        return sameSender && (!other.landsUnaided() || Objects.equals(snapshotId, other.snapshotId));
     }
 }

@@ -17,6 +17,8 @@ class LinesTest {
     private static final TableIdentifier B = TableIdentifier.of("db", "b");
     private static final Writer STRICT = new Writer("strict", 1L, false);
     private static final Writer BLIND = new Writer("blind", 2L, true);
+    private static final Writer APPEND = new Writer("stream", 3L, true, false, true, false);
+    private static final Writer MERGE = new Writer("merge", 4L, false, true, false, true);
 
     private final ManualClock clock = new ManualClock();
     private final Lines lines = new Lines(clock);
@@ -58,7 +60,7 @@ class LinesTest {
         assertThat(append).isDone();
         assertThat(next).isNotDone();
 
-        lines.leave(A);
+        lines.leave(A, BLIND);
         assertThat(next).isCompletedWithValue(true);
     }
 
@@ -70,7 +72,7 @@ class LinesTest {
         CompletableFuture<Boolean> rivals = take(A, new Writer("rival", 3L, false), 1);
         clock.advance(Duration.ofMillis(1));
 
-        lines.leave(A);
+        lines.leave(A, BLIND);
         assertThat(newer).isCompletedWithValue(true);
         lines.end(A, STRICT);
 
@@ -85,7 +87,7 @@ class LinesTest {
         List<CompletableFuture<Boolean>> loads =
                 Stream.generate(() -> take(A)).limit(waiting).toList();
 
-        lines.leave(A);
+        lines.leave(A, BLIND);
 
         assertThat(loads).filteredOn(CompletableFuture::isDone).hasSize(answered);
     }
@@ -99,9 +101,64 @@ class LinesTest {
             var _ = lines.renew(List.of(A), wish(STRICT, 0), true);
             var _ = lines.enter(List.of(A), new Writer("rival", 3L, movable));
             clock.advance(Duration.ofSeconds(1));
-            lines.leave(A);
+            lines.leave(A, BLIND);
         }
         assertThat(granted).isEqualTo(expected);
+    }
+
+    @Test
+    void atSnapshotIsolationATurnNeitherWaitsForAppendsNorHoldsThemUp() {
+        var _ = lines.enter(List.of(A), APPEND);
+        var _ = lines.enter(List.of(A), BLIND);
+        CompletableFuture<Boolean> turn = take(A, MERGE, 0);
+        assertThat(turn).isNotDone();
+        assertThat(lines.enter(List.of(A), APPEND)).isDone();
+
+        lines.leave(A, BLIND);
+
+        assertThat(turn).isCompletedWithValue(true);
+        assertThat(lines.enter(List.of(A), APPEND)).isDone();
+        assertThat(lines.enter(List.of(A), insert(1))).isDone();
+        assertThat(lines.enter(List.of(A), BLIND)).isNotDone();
+    }
+
+    @Test
+    void anAppendThatWaitsForAStrictTurnGoesAheadDuringAnEarlierOneThatIsNot() {
+        var _ = lines.enter(List.of(A), BLIND);
+        var _ = take(A, MERGE, 0);
+        var _ = take(A, STRICT, 1);
+        CompletableFuture<Void> append = lines.enter(List.of(A), APPEND);
+        assertThat(append).isNotDone();
+
+        lines.leave(A, BLIND);
+
+        assertThat(append).isDone();
+    }
+
+    @Test
+    void appendersShareOneTurnWhichLastsUntilAllHaveCommitted() {
+        var _ = lines.enter(List.of(A), BLIND);
+        List<CompletableFuture<Boolean>> loads =
+                Stream.of(1, 2, 3).map(n -> take(A, insert(n), n)).toList();
+
+        lines.leave(A, BLIND);
+        CompletableFuture<Void> upsert = lines.enter(List.of(A), BLIND);
+
+        assertThat(loads).allMatch(CompletableFuture::isDone);
+        for (int n : List.of(2, 1, 3)) {
+            assertThat(upsert).isNotDone();
+            lines.end(A, insert(n));
+        }
+        assertThat(upsert).isDone();
+    }
+
+    @Test
+    void anInsertFromTheSameClientDoesNotEndAMergesTurn() {
+        var _ = take(A, MERGE, 0);
+
+        lines.end(A, new Writer(MERGE.client(), 9L, false, false, true, true));
+
+        assertThat(lines.isHeldBy(A, MERGE.client())).isTrue();
     }
 
     @Test
@@ -122,6 +179,10 @@ class LinesTest {
 
     private CompletableFuture<Boolean> take(TableIdentifier table, Writer writer, long since) {
         return lines.take(table, wish(writer, since), Duration.ofSeconds(20));
+    }
+
+    private static Writer insert(int number) {
+        return new Writer("insert" + number, 10L + number, false, false, true, true);
     }
 
     private static Lines.Wish wish(Writer writer, long since) {

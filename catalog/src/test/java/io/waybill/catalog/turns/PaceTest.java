@@ -42,7 +42,7 @@ class PaceTest {
     void aTurnIsTwiceTheNeedOrNoneIfThatCannotBeMet(long need, boolean proven, long turn) {
         Pace.Standing standing = proven ? Pace.Standing.PROVEN : Pace.Standing.UNPROVEN;
 
-        assertThat(new Pace(Duration.ofMillis(need), standing, null).nextTurn(TURN))
+        assertThat(new Pace(Duration.ofMillis(need), standing, null).nextTurn(new Writer("writer", null, false), TURN))
                 .hasMillis(turn);
     }
 

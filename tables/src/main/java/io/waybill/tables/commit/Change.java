@@ -28,6 +28,16 @@ public interface Change {
         return null;
     }
 
+    /** Whether it may be rebased past any append. */
+    default boolean passesAppends(Draft likelyBase) {
+        return isMovable(likelyBase);
+    }
+
+    /** Whether it only adds appends to branches, so that a commit which passes appends passes it. */
+    default boolean onlyAppends() {
+        return false;
+    }
+
     /** Whether a retry keeps that snapshot's id, and may read storage for each snapshot that has landed since its start. */
     default boolean revalidates() {
         return false;

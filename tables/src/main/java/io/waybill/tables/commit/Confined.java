@@ -96,6 +96,16 @@ public record Confined(Change change, Function<TableMetadata, Territory> homeOf,
     }
 
     @Override
+    public boolean passesAppends(Draft likelyBase) {
+        return change.passesAppends(likelyBase);
+    }
+
+    @Override
+    public boolean onlyAppends() {
+        return change.onlyAppends();
+    }
+
+    @Override
     public boolean isMovable(Draft likelyBase) {
         return change.isMovable(likelyBase);
     }

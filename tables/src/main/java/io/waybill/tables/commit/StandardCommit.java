@@ -288,7 +288,7 @@ public final class StandardCommit implements Change {
     private void apply(Draft draft, Uploads uploads, @Nullable Supplier<Territory> own) {
         Set<String> overtaken = overtakenBranches(draft);
         // A commit that brings checks has read the table, however far they let it move.
-        if (validation == null && onlyAppends() && reach(draft) == Reach.ANYTHING) {
+        if (validation == null && hasOnlyKindsOfAppends() && reach(draft) == Reach.ANYTHING) {
             draft.markBlind();
         }
         gained.note(draft);
@@ -357,7 +357,7 @@ public final class StandardCommit implements Change {
         }
     }
 
-    private boolean onlyAppends() {
+    private boolean hasOnlyKindsOfAppends() {
         for (WriteKind kind : kinds) {
             if (!kind.isAppend()) {
                 return false;
@@ -433,6 +433,21 @@ public final class StandardCommit implements Change {
     @Override
     public boolean isMovable(Draft draft) {
         return reach(draft) == Reach.ANYTHING;
+    }
+
+    @Override
+    public boolean passesAppends(Draft draft) {
+        return reach(draft).includes(Reach.APPENDS);
+    }
+
+    @Override
+    public boolean onlyAppends() {
+        for (SentSnapshot snapshot : sent.values()) {
+            if (!snapshot.sent().is(DataOperations.APPEND)) {
+                return false;
+            }
+        }
+        return !kinds.isEmpty();
     }
 
     private Reach reach(Draft draft) {

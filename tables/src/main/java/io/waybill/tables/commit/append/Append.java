@@ -96,6 +96,11 @@ public final class Append implements Change {
     }
 
     @Override
+    public boolean onlyAppends() {
+        return true;
+    }
+
+    @Override
     public boolean isMovable(Draft likelyBase) {
         return mayRebase || !request.assertsBase();
     }
