@@ -1,5 +1,6 @@
 package io.waybill.catalog;
 
+import static io.waybill.catalog.EngineStatement.COMPACTION;
 import static io.waybill.catalog.EngineStatement.FLINK_UPSERT;
 import static io.waybill.catalog.EngineStatement.SPARK_COPY_ON_WRITE_UPDATE;
 import static io.waybill.catalog.EngineStatement.SPARK_INSERT;
@@ -284,6 +285,8 @@ class RebaseConsentTest {
             SPARK_INSERT                      | SPARK_INSERT | ''            | 200
             TRINO_MERGE_THAT_ONLY_INSERTS     | FLINK_APPEND | ''            | 200
             TRINO_UPDATE                      | SPARK_INSERT | ''            | 200
+            SPARK_INSERT                      | COMPACTION   | ''            | 200
+            TRINO_UPDATE                      | COMPACTION   | ''            | 409
             SPARK_INSERT                      | TRINO_UPDATE | ''            | 409
             SPARK_INSERT                      | FLINK_UPSERT | no-merges     | 200
             TRINO_UPDATE                      | FLINK_UPSERT | no-merges     | 409
@@ -300,6 +303,17 @@ class RebaseConsentTest {
         assertLands(prepare(winner));
 
         assertThat(send(overtaken).status()).isEqualTo(status);
+    }
+
+    @Test
+    void aCompactionDoesNotHideTheDeleteBeforeIt() {
+        set(Profile.PROPERTY, Profile.STREAMING);
+        Prepared late = prepare(TRINO_MERGE_THAT_ONLY_INSERTS);
+        assertLands(prepare(FLINK_UPSERT));
+        assertLands(prepare(COMPACTION));
+        catalog.append("t");
+
+        assertThat(send(late).status()).isEqualTo(409);
     }
 
     @Test

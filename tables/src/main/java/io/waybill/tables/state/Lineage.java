@@ -41,6 +41,7 @@ public final class Lineage {
      * @param liveFiles those that its manifest list counts, or 0 if it was registered without a ref, or an earlier release did not count them
      * @param lastNonAppend the serial of the newest among it and its ancestors that is not known to be an append, or 0
      * @param lastNonBlind the same for an append that did not depend on what the table held
+     * @param lastRowChange the same for an append or a compaction
      * @param principal who committed it, or empty if that is not known
      */
     public record Landed(
@@ -54,6 +55,7 @@ public final class Lineage {
             long liveFiles,
             long lastNonAppend,
             long lastNonBlind,
+            long lastRowChange,
             String principal,
             boolean retained) {
         public Ancestry.Place place() {
@@ -126,18 +128,27 @@ public final class Lineage {
         Receipt receipt = new Receipt(tableId, Entry.versionOf(ordinal), in.number(), snapshotId, in.number());
         long serial = in.number();
         long runStart = in.number();
+        long runParentId = in.fixed();
+        long source = in.fixed();
+        long line = in.hasMore() ? in.number() : runStart;
+        long liveFiles = in.hasMore() ? in.number() : 0;
+        long lastNonAppend = in.hasMore() ? in.number() : serial;
+        long lastNonBlind = in.hasMore() ? in.number() : serial;
+        String principal = in.hasMore() ? in.text() : "";
+        long lastRowChange = in.hasMore() ? in.number() : lastNonAppend;
         return new Landed(
                 receipt,
                 ordinal,
                 serial,
                 runStart,
-                in.fixed(),
-                in.fixed(),
-                in.hasMore() ? in.number() : runStart,
-                in.hasMore() ? in.number() : 0,
-                in.hasMore() ? in.number() : serial,
-                in.hasMore() ? in.number() : serial,
-                in.hasMore() ? in.text() : "",
+                runParentId,
+                source,
+                line,
+                liveFiles,
+                lastNonAppend,
+                lastNonBlind,
+                lastRowChange,
+                principal,
                 retained);
     }
 
@@ -255,12 +266,17 @@ public final class Lineage {
         }
         missingParents.requireNone(snapshot.id());
         out.number(runStart).fixed(run != null ? run.runParentId : parentId).fixed(source);
-        boolean appends = snapshot.is(DataOperations.APPEND) && (parent != null || snapshot.parentId() == null);
+        boolean knowsParent = parent != null || snapshot.parentId() == null;
+        boolean appends = knowsParent && snapshot.is(DataOperations.APPEND);
+        boolean keepsRows = appends || (knowsParent && snapshot.is(DataOperations.REPLACE));
+        long lastNonAppend = !appends ? serial : parent == null ? 0 : parent.lastNonAppend;
+        long lastRowChange = !keepsRows ? serial : parent == null ? 0 : parent.lastRowChange;
         out.number(line)
                 .number(liveFiles)
-                .number(!appends ? serial : parent == null ? 0 : parent.lastNonAppend)
-                .number(!appends || !isBlind ? serial : parent == null ? 0 : parent.lastNonBlind);
-        byte[] row = out.text(principal).pack();
+                .number(lastNonAppend)
+                .number(!appends || !isBlind ? serial : parent == null ? 0 : parent.lastNonBlind)
+                .text(principal);
+        byte[] row = (lastRowChange == lastNonAppend ? out : out.number(lastRowChange)).pack();
         rows.put(key(snapshot.id()), row);
         hasAdded = true;
         recent = recent.plus(new RecentSnapshots.Recent(decode(snapshot.id(), row, true), entry, () -> snapshot));

@@ -8,6 +8,7 @@ public enum Reach {
     NOTHING,
     BLIND_APPENDS,
     APPENDS,
+    APPENDS_AND_COMPACTIONS,
     ANYTHING;
 
     /** What it takes to get from a base to a head that descends from it. It reads two rows, however far that is. */
@@ -18,7 +19,10 @@ public enum Reach {
             return ANYTHING;
         }
         long seen = base == null ? 0 : base.serial();
-        return head.lastNonAppend() > seen ? ANYTHING : head.lastNonBlind() > seen ? APPENDS : BLIND_APPENDS;
+        if (head.lastNonAppend() > seen) {
+            return head.lastRowChange() > seen ? ANYTHING : APPENDS_AND_COMPACTIONS;
+        }
+        return head.lastNonBlind() > seen ? APPENDS : BLIND_APPENDS;
     }
 
     public boolean includes(Reach other) {

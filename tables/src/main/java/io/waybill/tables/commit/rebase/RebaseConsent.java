@@ -143,9 +143,13 @@ public record RebaseConsent(
         return switch (kind) {
             case BLIND_APPEND, STREAMED_UPSERT, COMPACTION -> Reach.ANYTHING;
             case COMPACTION_OF_DELETES -> Reach.APPENDS;
-            // If it is a MERGE, its retry is that of one which matched rows.
+            // If it is a MERGE, its retry at snapshot isolation looks only for deletes, since it names no file.
             case INSERT_OR_MERGE ->
-                waived.test(Waiver.NO_MERGES) ? Reach.ANYTHING : reachOf(WriteKind.ROW_LEVEL, waived);
+                waived.test(Waiver.NO_MERGES)
+                        ? Reach.ANYTHING
+                        : waived.test(Waiver.SNAPSHOT_ISOLATION)
+                                ? Reach.APPENDS_AND_COMPACTIONS
+                                : reachOf(WriteKind.OPAQUE, waived);
             // The levels bind only the engines that read them.
             case UNPROVEN_APPEND ->
                 waived.test(Waiver.NO_OVERWRITES) && waived.test(Waiver.NO_MERGES)
