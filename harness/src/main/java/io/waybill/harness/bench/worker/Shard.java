@@ -42,6 +42,7 @@ import org.apache.iceberg.exceptions.ValidationException;
 public final class Shard implements Runnable {
 
     private final Run run;
+    private final EngineSummaries summaries;
     private final Workload workload;
     private final Crew crew;
     private final Stage stage;
@@ -65,6 +66,7 @@ public final class Shard implements Runnable {
     public Shard(Run run, Crew crew, RunClock clock, Pace pace, Consumer<Event> log, Findings breaches) {
         this.pace = pace;
         this.run = run;
+        this.summaries = new EngineSummaries(run);
         this.workload = run.driven();
         this.crew = crew;
         this.stage = new Stage(crew.layout(), crew.io(), clock, new Freshness(crew.layout(), breaches), breaches);
@@ -166,6 +168,7 @@ public final class Shard implements Runnable {
         if (arrival.operation() == Operation.COMPACTION) {
             attempts.takeBeforeEachCommit(Duration.ofMillis(run.mode().rewriteMillis()));
         }
+        EngineSummaries.Summary summary = summaries.of(workload.groups().get(arrival.group()), arrival);
         Errand errand = switch (arrival.operation()) {
             case LOAD -> new Load(stage, client, arrival.tables().getFirst());
             case LIST, CREATE, DROP ->
@@ -182,10 +185,13 @@ public final class Shard implements Runnable {
                         client,
                         arrival,
                         workload.groups().get(arrival.group()).output(),
-                        EngineSummaries.of(run, workload.groups().get(arrival.group()), arrival),
+                        summary.entries(),
                         random);
         };
         Result result = attempt(arrival, errand, attempts);
+        if (result != Result.GAVE_UP) {
+            summary.onDecided().run();
+        }
         OptionalLong acknowledged = attempts.acknowledgedNanos();
         return new Event(
                 arrival.id(),
