@@ -278,6 +278,17 @@ class RetentionTest extends OnOneTable {
                 .containsExactly(head);
     }
 
+    @Test
+    void theRefusalNamesTheProfileWhichReopensTheTable() {
+        outgrowTheFile();
+        assertThat(TestCatalog.text(get(Operation.LOAD_TABLE, Map.of()))).contains("413", "waybill.profile=streaming");
+        catalog.advance(Duration.ofMinutes(2));
+
+        call(Operation.UPDATE_NAMESPACE, "{\"updates\": {\"waybill.profile\": \"streaming\"}}");
+
+        assertThat(get(Operation.LOAD_TABLE, Map.of()).status()).isEqualTo(200);
+    }
+
     /** Then a refusal is the right answer, whatever the defaults are. */
     private void askForAllHistory() {
         table.updateProperties()

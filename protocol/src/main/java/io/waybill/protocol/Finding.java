@@ -8,7 +8,7 @@ import java.util.regex.Pattern;
 /** What the catalog can find wrong with a table. The compaction job counts by the same rules, so that its work ends a finding. */
 public enum Finding {
     METADATA_LIMIT(
-            "Set waybill.history.window=200, or waybill.managed=true and a shorter history.expire.max-snapshot-age-ms"),
+            "Set waybill.profile=streaming, or only waybill.history.window=200, or waybill.managed=true and a shorter history.expire.max-snapshot-age-ms"),
     SMALL_FILES("Run the compaction job"),
     DELETE_FILES("Run the compaction job"),
     MANIFESTS("Run the compaction job"),

@@ -3,16 +3,12 @@ package io.waybill.engines;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
-import com.google.common.util.concurrent.RateLimiter;
 import io.waybill.cli.LocalCluster;
 import io.waybill.cli.LocalService;
 import io.waybill.client.WaybillCatalog;
 import io.waybill.engines.Site.Backend;
 import io.waybill.harness.operations.HaProxy;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +18,6 @@ import java.util.function.IntConsumer;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.apache.iceberg.DataFile;
-import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.expressions.Expressions;
@@ -89,8 +84,9 @@ class HotTableTest {
         CompletableFuture.allOf(trino, flink, ownSpark).join();
 
         CompletableFuture<?> upserts = inBackground(() -> upsert(flink.join()));
-        CompletableFuture<Integer> appends =
-                CompletableFuture.supplyAsync(() -> keepAppending(table, template), Thread::startVirtualThread);
+        CompletableFuture<Integer> appends = CompletableFuture.supplyAsync(
+                () -> CopiedAppends.keepAppending(table, template, count -> count < MOST_APPENDS && !enough),
+                Thread::startVirtualThread);
         start(batches, 0).join();
         CompletableFuture<?> interrupted = start(batches, 1);
         LocalService leader = site.killLeaderAndOwnerOf(NAME);
@@ -177,32 +173,6 @@ class HotTableTest {
                   'fields.n.kind' = 'sequence', 'fields.n.start' = '0', 'fields.n.end' = '%d')""".formatted(UPSERTS - 1));
         flink.run("INSERT INTO %s /*+ OPTIONS('upsert-enabled' = 'true') */ SELECT 'flink', MOD(n, %d), n FROM ticks"
                 .formatted(TABLE, UPSERTED_KEYS));
-    }
-
-    /** Appends copies of a file, and returns how many. */
-    private int keepAppending(Table table, DataFile template) {
-        RateLimiter pace = RateLimiter.create(20);
-        try (InputStream in = table.io().newInputFile(template.location()).newStream()) {
-            byte[] content = in.readAllBytes();
-            int count = 0;
-            for (; count < MOST_APPENDS && !enough; count++) {
-                pace.acquire();
-                String location = table.locationProvider().newDataLocation(count + ".parquet");
-                try (OutputStream out = table.io().newOutputFile(location).createOrOverwrite()) {
-                    out.write(content);
-                }
-                table.newAppend()
-                        .appendFile(DataFiles.builder(table.spec())
-                                .copy(template)
-                                .withFirstRowId(null)
-                                .withPath(location)
-                                .build())
-                        .commit();
-            }
-            return count;
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
     }
 
     private static CompletableFuture<?> start(List<IntConsumer> batches, int round) {

@@ -72,7 +72,7 @@ final class FileLimit {
         return new Refusal(Problem.TOO_LARGE, """
                 The table's history is too long for a metadata file, which holds %,d snapshots or %d MiB. \
                 Waybill's clients can still append and read. For others, show only the newest snapshots: \
-                `waybill properties --table NAMESPACE.TABLE waybill.history.window=200`. \
+                `waybill properties --table NAMESPACE.TABLE waybill.profile=streaming`, or only `waybill.history.window=200`. \
                 Or let old ones expire, with `waybill.expire.enabled=true \
                 history.expire.max-snapshot-age-ms=3600000`""".formatted(MAX_SNAPSHOTS, MAX_BYTES >> 20));
     }
