@@ -8,7 +8,7 @@ public final class ApplyLag {
     /** The last few entries may change the members, which the store does not see. */
     private static final long FEW_ENTRIES = 10;
 
-    /** A busy leader appends about 400 a second. */
+    /** A busy leader appends 65 to 400 a second, by the speed of storage. */
     private static final long MANY_ENTRIES = 1000;
 
     private static final long MAX_BYTES = 64 << 20;

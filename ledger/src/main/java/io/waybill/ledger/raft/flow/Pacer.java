@@ -15,7 +15,7 @@ import java.util.function.LongUnaryOperator;
  */
 public final class Pacer {
     private static final long BUSY_PAUSE_MILLIS = 2;
-    private static final long MAX_PAUSE_MILLIS = 5;
+    private static final long MAX_PAUSE_MILLIS = 8;
     private static final long MAX_MARKED_PAUSE_MILLIS = 15;
 
     private final ScheduledExecutorService thread;
@@ -38,7 +38,7 @@ public final class Pacer {
     }
 
     /**
-     * A lone caller hardly waits. Clients also wait for storage, so a fifth of a write is little to them.
+     * A lone caller hardly waits. Clients also wait for storage, so a quarter of a write is little to them.
      *
      * @param writeTime how long a small write to storage usually takes
      * @param extra what a node that is short of CPU adds to its longest pause
@@ -46,7 +46,7 @@ public final class Pacer {
     public static long pauseMillis(long served, Duration writeTime, Duration extra) {
         return Math.min(
                 2 * served - 1,
-                Math.clamp(writeTime.toMillis() / 5, BUSY_PAUSE_MILLIS, MAX_PAUSE_MILLIS) + millisOf(extra));
+                Math.clamp(writeTime.toMillis() / 4, BUSY_PAUSE_MILLIS, MAX_PAUSE_MILLIS) + millisOf(extra));
     }
 
     /**

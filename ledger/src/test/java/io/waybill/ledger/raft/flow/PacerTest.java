@@ -8,14 +8,14 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class PacerTest {
     @ParameterizedTest
-    @CsvSource({"1, 0, 1", "1, 25, 1", "100, 0, 2", "100, 10, 2", "2, 25, 3", "3, 25, 5", "100, 5000, 5"})
+    @CsvSource({"1, 0, 1", "1, 25, 1", "100, 0, 2", "100, 10, 2", "2, 25, 3", "3, 25, 5", "100, 25, 6", "100, 5000, 8"})
     void onlyABusyNodeWithSlowStoragePausesForOverTwoMilliseconds(int items, int writeMillis, int pauseMillis) {
         assertThat(Pacer.pauseMillis(items, Duration.ofMillis(writeMillis), Duration.ZERO))
                 .isEqualTo(pauseMillis);
     }
 
     @ParameterizedTest
-    @CsvSource({"1, 1", "100, 9"})
+    @CsvSource({"1, 1", "100, 11"})
     void aShortageOfCpuLengthensOnlyThePausesOfABusyNode(int items, int pauseMillis) {
         assertThat(Pacer.pauseMillis(items, Duration.ofMillis(30), Duration.ofMillis(4)))
                 .isEqualTo(pauseMillis);
