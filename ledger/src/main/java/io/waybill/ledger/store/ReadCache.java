@@ -19,7 +19,7 @@ final class ReadCache {
     private static final int TINY_VALUE_BYTES = 64;
 
     private final RowCache rows = new RowCache(Tuning.ROW_CACHE_BYTES);
-    private final RowCache notes = new RowCache(Tuning.ROW_CACHE_BYTES);
+    private final RowCache notes = new RowCache(Tuning.NOTE_CACHE_BYTES);
     private final SparseRows sparse = new SparseRows(Tuning.SPARSE_ROWS_BYTES);
     private final Map<Space, PeriodFilters> filters = new ConcurrentHashMap<>();
 

@@ -20,8 +20,11 @@ final class Tuning {
     private static final long MIB = 1 << 20;
     private static final long HEAP = Runtime.getRuntime().maxMemory();
 
-    /** Rows and notes each have a cache of this size. With the two below, they take under a sixteenth of the heap. */
-    static final long ROW_CACHE_BYTES = Math.min(128 * MIB, HEAP / 128);
+    /** Each commit adds its head to this cache, and the next reads it on every node. With the three below, it takes under a sixteenth of the heap. */
+    static final long ROW_CACHE_BYTES = Math.min(224 * MIB, HEAP / 74);
+
+    /** Few notes are read twice, and filters answer for those that are absent. */
+    static final long NOTE_CACHE_BYTES = Math.min(32 * MIB, HEAP / 512);
 
     static final long SPARSE_ROWS_BYTES = Math.min(32 * MIB, HEAP / 384);
 

@@ -2,11 +2,10 @@ package io.waybill.tables.state;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.collect.Maps;
 import io.waybill.ledger.Packer;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -35,8 +34,12 @@ final class Abbreviations {
             .map(name -> ('"' + name + '"').getBytes(UTF_8))
             .toList();
 
-    private static final Map<ByteBuffer, Integer> PLACES =
-            Maps.uniqueIndex(IntStream.range(0, NAMES.size()).iterator(), place -> ByteBuffer.wrap(NAMES.get(place)));
+    /** By a name's length, the places of those that have it. */
+    private static final int[][] PLACES = IntStream.range(0, 64)
+            .mapToObj(length -> IntStream.range(0, NAMES.size())
+                    .filter(place -> NAMES.get(place).length == length)
+                    .toArray())
+            .toArray(int[][]::new);
 
     private Abbreviations() {}
 
@@ -46,8 +49,8 @@ final class Abbreviations {
         int opening = -1;
         for (int at = 0; at < json.length; at++) {
             if (json[at] == '"') {
-                Integer place = opening < 0 ? null : PLACES.get(ByteBuffer.wrap(json, opening, at + 1 - opening));
-                if (place != null) {
+                int place = opening < 0 ? -1 : placeOf(json, opening, at + 1);
+                if (place >= 0) {
                     out.raw(json, copied, opening).tag(ESCAPE).tag(place);
                     copied = at + 1;
                 }
@@ -72,6 +75,17 @@ final class Abbreviations {
             }
         }
         return json.put(row, copied, row.length - copied).array();
+    }
+
+    private static int placeOf(byte[] json, int from, int to) {
+        if (to - from < PLACES.length) {
+            for (int place : PLACES[to - from]) {
+                if (Arrays.equals(json, from, to, NAMES.get(place), 0, to - from)) {
+                    return place;
+                }
+            }
+        }
+        return -1;
     }
 
     private static byte[] nameAt(byte[] row, int at) {

@@ -185,6 +185,15 @@ record Chunk(long[] ordinals, long[] snapshotIds, int[] ends, Segment segment, b
         return ordinals[size() - 1];
     }
 
+    /** Their entries. */
+    static int count(List<Chunk> chunks) {
+        int count = 0;
+        for (Chunk chunk : chunks) {
+            count += chunk.size();
+        }
+        return count;
+    }
+
     static long weigh(List<Chunk> chunks) {
         long weight = 0;
         for (Chunk chunk : chunks) {

@@ -5,11 +5,13 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.collect.ListMultimap;
 import io.waybill.tables.Invariant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.apache.iceberg.SnapshotRef;
 import org.jspecify.annotations.Nullable;
@@ -84,7 +86,8 @@ final class DraftLists {
         HistoryList list = lists.getOrDefault(kind, HistoryList.EMPTY).plus(more);
         Set<Long> gone = removed.remove(kind);
         if (gone != null) {
-            List<Long> ordinals = gone.stream().sorted().toList();
+            List<Long> ordinals = new ArrayList<>(gone);
+            ordinals.sort(null);
             list = list.minus(ordinals);
             long first = list.firstOrdinalOr(nextOrdinal);
             gapped |= first < ordinals.getLast();
@@ -143,18 +146,22 @@ final class DraftLists {
 
     /** Whether anything but the oldest entries of a list was removed. */
     boolean gapped() {
-        List.copyOf(removed.keySet()).forEach(this::get);
+        ListKind.ALL.forEach(this::get);
         return gapped;
     }
 
     long[] firstOrdinals() {
-        return Stream.of(ListKind.values())
-                .mapToLong(kind -> get(kind).firstOrdinalOr(nextOrdinal))
-                .toArray();
+        return ofEach(list -> list.firstOrdinalOr(nextOrdinal));
     }
 
     long[] sizes() {
-        return Stream.of(ListKind.values()).mapToLong(kind -> get(kind).size()).toArray();
+        return ofEach(HistoryList::size);
+    }
+
+    private long[] ofEach(ToLongFunction<HistoryList> number) {
+        long[] numbers = new long[ListKind.ALL.size()];
+        Arrays.setAll(numbers, i -> number.applyAsLong(get(ListKind.ALL.get(i))));
+        return numbers;
     }
 
     /** What the head is to hold, or null if the draft is not packed. The logs must be complete. */
@@ -177,7 +184,7 @@ final class DraftLists {
     }
 
     Map<ListKind, HistoryList> finish() {
-        Stream.of(ListKind.values()).forEach(this::get);
+        ListKind.ALL.forEach(this::get);
         return lists;
     }
 }

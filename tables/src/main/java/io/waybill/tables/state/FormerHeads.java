@@ -6,9 +6,9 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.waybill.ledger.Packer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.TableProperties;
@@ -22,11 +22,15 @@ public final class FormerHeads {
 
     /** @param touched the refs that the draft has set or removed */
     static void note(Draft draft, Map<String, SnapshotRef> before, Set<String> touched) {
-        List<String> changed = touched.stream()
-                .filter(name -> !name.equals(SnapshotRef.MAIN_BRANCH) && !HeadTag.is(name, before.get(name)))
-                .filter(name -> before.containsKey(name)
-                        && !Objects.equals(before.get(name), draft.refs().get(name)))
-                .toList();
+        List<String> changed = new ArrayList<>();
+        for (String name : touched) {
+            SnapshotRef ref = name.equals(SnapshotRef.MAIN_BRANCH) ? null : before.get(name);
+            if (ref != null
+                    && !HeadTag.is(name, ref)
+                    && !ref.equals(draft.refs().get(name))) {
+                changed.add(name);
+            }
+        }
         if (changed.isEmpty()) {
             return;
         }

@@ -80,7 +80,7 @@ public record Head(
                 in.number(),
                 in.number(),
                 in.number(),
-                FileNames.read(in, directoryOf(inline), tableId),
+                PackedLocation.read(in, directoryOf(inline), tableId),
                 in.number(),
                 perList(in::number),
                 perList(in::number),
@@ -139,7 +139,7 @@ public record Head(
                 .number(snapshotsAdded)
                 .number(updatedAtMillis)
                 .number(loggedAtMillis);
-        FileNames.write(file, directoryOf(inline), tableId, out);
+        PackedLocation.write(file, directoryOf(inline), tableId, out);
         out.number(filedAtMillis);
         Arrays.stream(firstOrdinals).forEach(out::number);
         Arrays.stream(sizes).forEach(out::number);

@@ -236,6 +236,10 @@ public final class HistoryList {
 
     /** The ordinals of the oldest entries. */
     List<Long> oldest(int count) {
+        // That is all that a full metadata log loses at a commit.
+        if (count == 1 && size > 0 && isInMemory()) {
+            return List.of(firstOrdinalOr(0));
+        }
         return ordinals().limit(Math.max(count, 0)).boxed().toList();
     }
 
@@ -254,9 +258,9 @@ public final class HistoryList {
      * them.
      */
     HistoryList minus(List<Long> ordinals) {
-        Set<Long> gone = new HashSet<>(ordinals);
+        long[] gone = Longs.toArray(ordinals);
         long last = ordinals.getLast();
-        LongPredicate stays = ordinal -> ordinal > last || !gone.contains(ordinal);
+        LongPredicate stays = ordinal -> ordinal > last || Arrays.binarySearch(gone, ordinal) < 0;
         if (unread == null || unread.isRead()) {
             return keep(allChunks(), stays);
         }
@@ -409,15 +413,12 @@ public final class HistoryList {
         }
         List<Chunk> kept = cutter.finish();
         List<Entry> open = retain(tail, test);
-        return new HistoryList(
-                null,
-                kept,
-                Chunk.weigh(kept),
-                open,
-                kept.stream().mapToInt(Chunk::size).sum() + open.size());
+        return new HistoryList(null, kept, Chunk.weigh(kept), open, Chunk.count(kept) + open.size());
     }
 
     private static List<Entry> retain(List<Entry> entries, LongPredicate test) {
-        return entries.stream().filter(entry -> test.test(entry.ordinal())).toList();
+        List<Entry> kept = new ArrayList<>(entries);
+        kept.removeIf(entry -> !test.test(entry.ordinal()));
+        return kept;
     }
 }

@@ -16,6 +16,8 @@ public enum ListKind {
     STATISTICS("statistics", RowKind.STATISTICS),
     PARTITION_STATISTICS("partition-statistics", RowKind.PARTITION_STATISTICS);
 
+    static final List<ListKind> ALL = List.of(values());
+
     private final String field;
     private final RowKind rows;
 

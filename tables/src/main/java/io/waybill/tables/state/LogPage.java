@@ -58,7 +58,7 @@ record LogPage(String directory, byte[] entries) {
 
     LogPage plusFile(long ordinal, long atMillis, String file, long tableId) {
         Packer out = begin(ordinal, atMillis);
-        FileNames.write(file, directory, tableId, out);
+        PackedLocation.write(file, directory, tableId, out);
         return new LogPage(directory, out.pack());
     }
 
@@ -73,7 +73,7 @@ record LogPage(String directory, byte[] entries) {
             long ordinal = Entry.firstOrdinalOf(firstVersion + in.number()) + in.number();
             Entry entry = kind == ListKind.SNAPSHOT_LOG
                     ? snapshotEntry(ordinal, in.number(), in.fixed())
-                    : fileEntry(ordinal, in.number(), FileNames.readPresent(in, directory, tableId));
+                    : fileEntry(ordinal, in.number(), PackedLocation.readPresent(in, directory, tableId));
             if (ordinal >= to || (ordinal >= from && !visitor.test(entry))) {
                 return false;
             }

@@ -35,7 +35,9 @@ final class Refs extends AbstractMap<String, SnapshotRef> {
         this.shared = before;
         if (before instanceof Refs refs) {
             this.shared = refs.shared;
-            changes.putAll(refs.changes);
+            if (!refs.changes.isEmpty()) {
+                changes.putAll(refs.changes);
+            }
         }
     }
 
@@ -61,6 +63,11 @@ final class Refs extends AbstractMap<String, SnapshotRef> {
         return changes.containsKey(name)
                 ? changes.getOrDefault(name, Optional.empty()).orElse(null)
                 : shared.get(name);
+    }
+
+    @Override
+    public int size() {
+        return size;
     }
 
     @Override

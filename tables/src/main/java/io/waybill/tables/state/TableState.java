@@ -150,15 +150,12 @@ public record TableState(
     /** Roughly the heap that it takes, or will take once a stock client has loaded it. */
     public long weight() {
         Excerpt last = excerpt.get();
-        long unread = head.window() != null
-                ? 0
-                : lists.values().stream().mapToLong(HistoryList::unreadSize).sum();
-        return definition.weight()
-                + (last == null ? 0 : last.weight())
-                + BYTES_PER_UNREAD_ENTRY * unread
-                + 200L * refs.size()
-                + recent.weight()
-                + lists.values().stream().mapToLong(HistoryList::weight).sum();
+        long weight = definition.weight() + (last == null ? 0 : last.weight()) + 200L * refs.size() + recent.weight();
+        for (ListKind kind : ListKind.ALL) {
+            HistoryList list = list(kind);
+            weight += list.weight() + (head.window() == null ? BYTES_PER_UNREAD_ENTRY * list.unreadSize() : 0);
+        }
+        return weight;
     }
 
     /** The snapshots that refs point to. */

@@ -77,7 +77,7 @@ final class UnreadHistory {
     }
 
     int size() {
-        return count(front) + stored;
+        return Chunk.count(front) + stored;
     }
 
     List<Entry> named() {
@@ -227,7 +227,7 @@ final class UnreadHistory {
     /** The head alone cannot tell: the gap that it shows may be in another list. */
     private List<Chunk> readAll(Rows rows) {
         List<Chunk> all = scan(rows, firstStored);
-        if (count(all) < stored && !isIntactFrom(rows, firstStored, head.version())) {
+        if (Chunk.count(all) < stored && !isIntactFrom(rows, firstStored, head.version())) {
             throw new Superseded();
         }
         return Stream.concat(front.stream(), all.stream()).toList();
@@ -235,10 +235,6 @@ final class UnreadHistory {
 
     private List<Entry> page(long from, long to, int bytes) {
         return kind.page(ledger.rows(), tableId, head, from, to, bytes);
-    }
-
-    private static int count(List<Chunk> chunks) {
-        return chunks.stream().mapToInt(Chunk::size).sum();
     }
 
     private boolean isIntactFrom(Rows rows, long ordinal, long version) {

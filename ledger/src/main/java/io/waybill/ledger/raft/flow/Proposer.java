@@ -136,10 +136,11 @@ public final class Proposer {
     }
 
     public synchronized int pending() {
-        return waiting.size()
-                + flights.values().stream()
-                        .mapToInt(one -> one.proposals.size())
-                        .sum();
+        int pending = waiting.size();
+        for (Flight flight : flights.values()) {
+            pending += flight.proposals.size();
+        }
+        return pending;
     }
 
     public synchronized void close(String reason) {

@@ -5,11 +5,10 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.primitives.Longs;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Unpacker;
-import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 
 /** Stores a metadata file's location. One that the catalog named in a known directory takes about ten bytes. */
-final class FileNames {
+final class PackedLocation {
     private static final int NONE = 0;
     private static final int WHOLE = 1;
     private static final int IN_DIRECTORY = 2;
@@ -18,12 +17,10 @@ final class FileNames {
 
     private static final int UUID_LENGTH = 36;
 
-    /** The stamp is a UUID's second half, which has a dash after this many digits. */
-    private static final int STAMP_GROUP = 4;
-
+    /** The stamp is the UUID's second half, with a dash in it. */
     private static final int STAMP_LENGTH = 17;
 
-    private FileNames() {}
+    private PackedLocation() {}
 
     /** @param directory empty if none is known */
     static void write(@Nullable String file, String directory, long tableId, Packer out) {
@@ -60,14 +57,13 @@ final class FileNames {
             return false;
         }
         Long number = Longs.tryParse(file.substring(directory.length() + 1, dash));
-        int start = end - STAMP_LENGTH;
-        String digits = file.substring(start, start + STAMP_GROUP) + file.substring(start + STAMP_GROUP + 1, end);
-        if (number == null || !digits.chars().allMatch(HexFormat::isHexDigit)) {
-            return false;
+        long stamp = 0;
+        for (int at = end - STAMP_LENGTH; at < end; at++) {
+            int digit = Character.digit(file.charAt(at), 16);
+            stamp = digit < 0 ? stamp : stamp << 4 | digit;
         }
-        long stamp = HexFormat.fromHexDigitsToLong(digits);
         boolean gzip = file.startsWith(".gz", end);
-        if (!file.equals(MetadataFiles.location(directory, gzip, tableId, number, stamp))) {
+        if (number == null || !file.equals(MetadataFiles.location(directory, gzip, tableId, number, stamp))) {
             return false;
         }
         out.tag(gzip ? NUMBERED_GZIP : NUMBERED).number(number).number(stamp);

@@ -7,7 +7,7 @@ import io.waybill.ledger.Unpacker;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
-class FileNamesTest {
+class PackedLocationTest {
     private static final String DIRECTORY = "s3://lake/db-1/t/metadata";
     private static final long TABLE = 77;
 
@@ -33,14 +33,14 @@ class FileNamesTest {
                 case 2 -> name.insert(at, alphabet.charAt(random.nextInt(alphabet.length())));
                 default -> name.setCharAt(at, alphabet.charAt(random.nextInt(alphabet.length())));
             }
-            assertThat(FileNames.read(new Unpacker(stored(name.toString())), DIRECTORY, TABLE))
+            assertThat(PackedLocation.read(new Unpacker(stored(name.toString())), DIRECTORY, TABLE))
                     .isEqualTo(name.toString());
         }
     }
 
     private static byte[] stored(String file) {
         Packer out = new Packer();
-        FileNames.write(file, DIRECTORY, TABLE, out);
+        PackedLocation.write(file, DIRECTORY, TABLE, out);
         return out.pack();
     }
 }
