@@ -246,9 +246,14 @@ public final class Catalog {
         return decider.isDecided(request.caller());
     }
 
-    /** Whether the sender of a request that names a table has its turn, so that the table's other commits wait for it. */
-    public boolean hasTurn(Request request) {
-        return turns.isHeldBy(request.table(), request.caller().client());
+    /**
+     * Whether the other requests for a request's table may be waiting for it, as they do if its sender has the turn. Only the
+     * borrower knows that of a lent table.
+     */
+    public boolean mayBeAwaited(Request request) {
+        return !request.name().isEmpty()
+                && ((!request.relayed() && lender.hasLent(request.table()))
+                        || turns.isHeldBy(request.table(), request.caller().client()));
     }
 
     /** Does this node's share of all the background work, one chore after another. */

@@ -8,7 +8,7 @@ import java.util.List;
  * @param warehouses the locations that the catalog may read and write; new tables go under the first
  * @param checkDataFiles whether new data and delete files must exist inside a warehouse
  * @param cacheBytes the heap that cached tables and manifest lists may take
- * @param maxInFlight the changes that this node works on at once; beyond that it answers 429
+ * @param maxInFlight the changes that this node works on at once, and the resends that may wait for them
  * @param workingBytes the heap that requests may take between them, for parsed bodies and files
  * @param collectorRequests how many requests a second this node may send to storage in order to delete files
  * @param hidesRetries whether the FileIO may repeat a deletion without saying so, as any foreign one may

@@ -14,6 +14,12 @@ public final class Headers {
     /** Request: who is asking, so that a writer that lost can be given a turn. {@code /v1/config} hands one out. */
     public static final String CLIENT = "Waybill-Client";
 
+    /** Request: for how many milliseconds its sender waits, so that a full node answers in time. */
+    public static final String TIMEOUT = "Waybill-Timeout-Ms";
+
+    /** Request: how many of those have passed before a node reads it. */
+    public static final String SPENT = "Waybill-Spent-Ms";
+
     /** Request: where its sender's new tables must lie, URL-encoded. {@code /v1/config} hands it to a client that names a further location. */
     public static final String LOCATION = "Waybill-Location";
 

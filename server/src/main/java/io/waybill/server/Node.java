@@ -9,7 +9,6 @@ import io.vertx.core.VertxOptions;
 import io.vertx.core.file.FileSystemOptions;
 import io.waybill.catalog.Catalog;
 import io.waybill.catalog.ClusterFormat;
-import io.waybill.catalog.Loads;
 import io.waybill.catalog.MemberZones;
 import io.waybill.catalog.Platform;
 import io.waybill.catalog.Reply;
@@ -44,13 +43,13 @@ import io.waybill.server.metrics.Metrics;
 import io.waybill.server.metrics.Overview;
 import io.waybill.server.metrics.StorageProbe;
 import io.waybill.server.metrics.Vitals;
-import io.waybill.server.routing.Admission;
-import io.waybill.server.routing.Cores;
 import io.waybill.server.routing.DryRun;
 import io.waybill.server.routing.Liveness;
-import io.waybill.server.routing.Loops;
 import io.waybill.server.routing.ReplyCache;
 import io.waybill.server.routing.Router;
+import io.waybill.server.scheduler.CatalogBackend;
+import io.waybill.server.scheduler.Jvm;
+import io.waybill.server.scheduler.Scheduler;
 import io.waybill.server.security.AccessControl;
 import io.waybill.server.security.AuditLog;
 import io.waybill.server.security.Certificates;
@@ -80,7 +79,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.iceberg.catalog.TableIdentifier;
@@ -113,7 +111,7 @@ public final class Node implements AutoCloseable {
     private final AccessControl access;
     private final Vertx vertx;
     private final Liveness liveness;
-    private final Admission admission;
+    private final Scheduler scheduler;
     private final Router router;
     private final Platform platform;
     private final Secrets secrets;
@@ -175,14 +173,20 @@ public final class Node implements AutoCloseable {
                 ledger, access, new WarehouseSites(config, security.authenticates()), secrets, this::memberIds);
         catalogs = new Catalogs(ledger, warehouses);
         events = new Events(ledger, platform);
-        Function<Request, Reply> atOwner = access.atOwner(metrics.atOwner(catalogs::handle));
-        admission = new Admission(atOwner, catalogs::isReplay, catalogs.asking(Catalog::hasTurn), new Cores())
-                .withLoads(new Loads(ledger, Threads.VIRTUAL, atOwner));
+        scheduler = new Scheduler(
+                new Jvm(Threads.nextRounds(vertx)),
+                new CatalogBackend(
+                        ledger,
+                        access.atOwner(metrics.atOwner(catalogs::handle)),
+                        catalogs::isReplay,
+                        catalogs.asking(Catalog::mayBeAwaited),
+                        catalogs::storageBacklog),
+                config.catalog().maxInFlight());
         liveness.watchSpeed(
-                new DryRun(admission::delay, List.of(storageProbe::read, raft::awaitDisk)),
+                new DryRun(scheduler::delay, List.of(storageProbe::read, raft::awaitDisk)),
                 raft.membership()::handOver);
         router = new Router(
-                liveness, catalogs::routeOf, admission, raft.messenger(), limits.buffers(), new ReplyCache());
+                liveness, catalogs::routeOf, scheduler, raft.messenger(), limits.buffers(), new ReplyCache());
         metrics.watch(new Gauges(config.id(), cluster::health, raft, catalogs, config.dataDirectory(), storageProbe));
         metrics.watch(healthGauges);
         metrics.watch(new CertificateGauges(certificates));
@@ -265,8 +269,7 @@ public final class Node implements AutoCloseable {
 
     private List<Route> routes(ClusterApi cluster, SpareKeys spareKeys) {
         List<Route> all = new ArrayList<>();
-        Service routed = metrics.atEntry(
-                Admission.atEntry(router::route, catalogs::isReplay, new Loops(Threads.nextRounds(vertx)))::enter);
+        Service routed = metrics.atEntry(router::route);
         all.addAll(cluster.routes());
         all.addAll(access.routes());
         all.addAll(
@@ -283,7 +286,7 @@ public final class Node implements AutoCloseable {
         Fronts fronts = new Fronts(raft, warehouses, config.warehouseNames(), access);
         all.addAll(new IcebergApi(entry, spareKeys, config.warehouseNames(), fronts).routes());
         Vitals vitals = new Vitals(
-                storageProbe::requestTime, raft.logSyncs(), admission::delay, () -> liveness.weight(config.id()));
+                storageProbe::requestTime, raft.logSyncs(), scheduler::delay, () -> liveness.weight(config.id()));
         metrics.watch(vitals);
         all.add(new Overview(
                         config.id(),
@@ -444,7 +447,7 @@ public final class Node implements AutoCloseable {
     }
 
     private Duration commitDelay() {
-        return admission.delay();
+        return scheduler.delay();
     }
 
     private Reply askOwner(Request request) {

@@ -97,7 +97,7 @@ enum Option {
     ALLOWED_HOSTS("http.allowed-hosts", ""),
     /**
      * A busy machine is shared out by thread, and each core has a carrier for requests. Fewer loops would get too little of
-     * it, and a backlog would wait in the sockets, where admission cannot see it (journal/congestion-collapse.md).
+     * it, and a backlog would wait in the sockets, where the scheduler cannot see it (journal/congestion-collapse.md).
      */
     HTTP_THREADS("http.threads", String.valueOf(Math.min(Runtime.getRuntime().availableProcessors(), 32)));
 

@@ -22,11 +22,13 @@ import io.waybill.server.http.Call;
 import io.waybill.server.http.Gate;
 import io.waybill.server.http.Listener;
 import io.waybill.server.http.Route;
-import io.waybill.server.routing.Admission;
-import io.waybill.server.routing.Cores;
+import io.waybill.server.http.Threads;
 import io.waybill.server.routing.Liveness;
 import io.waybill.server.routing.ReplyCache;
 import io.waybill.server.routing.Router;
+import io.waybill.server.scheduler.Backend;
+import io.waybill.server.scheduler.Jvm;
+import io.waybill.server.scheduler.Scheduler;
 import io.waybill.server.security.OpenGate;
 import java.io.IOException;
 import java.net.URI;
@@ -53,7 +55,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** A node's HTTP and routing, in front of a catalog and a ledger that do as the test says. */
-final class FakeNode implements Messenger, AutoCloseable {
+final class FakeNode implements Messenger, Backend, AutoCloseable {
     static final Listener.Limits ROOMY = new Listener.Limits(2, 1000, 1 << 30);
     private static final HttpClient HTTP =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
@@ -100,16 +102,15 @@ final class FakeNode implements Messenger, AutoCloseable {
         router = new Router(
                 liveness,
                 request -> request.name().isEmpty() ? null : request.table(),
-                new Admission(
-                        this::serve,
-                        request -> "decided".equals(request.caller().key()),
-                        _ -> false,
-                        new Cores() {
+                new Scheduler(
+                        new Jvm(Threads.nextRounds(vertx)) {
                             @Override
-                            protected long runnable() {
+                            public long runnable() {
                                 return busy ? Long.MAX_VALUE : 0;
                             }
-                        }),
+                        },
+                        this,
+                        4096),
                 this,
                 limits.buffers(),
                 new ReplyCache());
@@ -149,9 +150,29 @@ final class FakeNode implements Messenger, AutoCloseable {
         return lastSync;
     }
 
-    private Reply serve(Request request) {
-        served.add(request);
-        return catalog.apply(request);
+    @Override
+    public Work workOf(Request request) {
+        return means -> CompletableFuture.supplyAsync(
+                () -> {
+                    served.add(request);
+                    return catalog.apply(request);
+                },
+                means);
+    }
+
+    @Override
+    public boolean isReplay(Request request) {
+        return "decided".equals(request.caller().key());
+    }
+
+    @Override
+    public boolean mayBeAwaited(Request request) {
+        return false;
+    }
+
+    @Override
+    public boolean isStorageBehind(Request request) {
+        return false;
     }
 
     @Override

@@ -67,21 +67,16 @@ public final class Decider {
 
     private final Ledger ledger;
     private final Waits waits;
-    private final Semaphore admission;
-    /**
-     * Bounds the resends that wait for a twin. They are counted apart, so that they cannot take the room of new
-     * changes.
-     */
+    /** Bounds the resends that wait for a twin. */
     private final Semaphore resends;
 
     private final ConcurrentMap<UUID, CompletableFuture<Void>> running = new ConcurrentHashMap<>();
     private volatile boolean caughtUp;
 
-    public Decider(Ledger ledger, int maxInFlight, Waits waits) {
+    public Decider(Ledger ledger, int mostResends, Waits waits) {
         this.waits = waits;
-        this.resends = new Semaphore(maxInFlight);
+        this.resends = new Semaphore(mostResends);
         this.ledger = ledger;
-        this.admission = new Semaphore(maxInFlight);
     }
 
     /**
@@ -328,10 +323,6 @@ public final class Decider {
             boolean keyWasSent,
             Function<Ticket, Decision> work,
             BiFunction<Ticket, Refusal, Decision> refuse) {
-        if (!admission.tryAcquire()) {
-            throw new Refusal(
-                    Problem.OVERLOADED, "The node is working on as many changes as it can; nothing was changed");
-        }
         try {
             long mintedAt = Keys.mintedAtMillis(ticket.key());
             if (keyWasSent && isPastLifetime(mintedAt)) {
@@ -343,8 +334,6 @@ public final class Decider {
             return work.apply(ticket);
         } catch (Refusal refusal) {
             return refuse.apply(ticket, refusal);
-        } finally {
-            admission.release();
         }
     }
 

@@ -9,6 +9,7 @@ import io.waybill.catalog.Request;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Rows;
 import io.waybill.tables.Refusal;
+import io.waybill.tables.memory.Effort;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -21,6 +22,8 @@ import org.apache.iceberg.util.JsonUtil;
 /** One page of the names under a prefix. Without a {@code pageToken} the page is the whole list, as the protocol asks. */
 public final class Listing {
     private static final int DEFAULT_PAGE_SIZE = 10_000;
+    /** To read it, and again to write it. */
+    private static final long NANOS_PER_NAME = 400;
 
     /** Writes a name straight into the reply, since a tree of 300,000 would hold up the node's collector. */
     interface Item {
@@ -64,6 +67,7 @@ public final class Listing {
             if (wanted.test(row) && request.caller().clearance().shows(name)) {
                 names.add(name);
             }
+            Effort.spend(NANOS_PER_NAME);
             return names.size() <= size;
         });
         String next = names.size() > size
@@ -78,6 +82,7 @@ public final class Listing {
                     out.writeArrayFieldStart(field);
                     for (String name : names) {
                         item.write(name, out);
+                        Effort.spend(NANOS_PER_NAME);
                     }
                     out.writeEndArray();
                     out.writeEndObject();

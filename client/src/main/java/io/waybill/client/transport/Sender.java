@@ -131,6 +131,7 @@ public record Sender(
         all.computeIfPresent(
                 Headers.CLIENT,
                 (name, catalog) -> catalog + "-" + Thread.currentThread().getId());
+        all.putIfAbsent(Headers.TIMEOUT, Long.toString(policy.timeout().toMillis()));
         session.authenticate(request).headers().entries().forEach(header -> all.put(header.name(), header.value()));
         return call.with(all);
     }
@@ -176,11 +177,11 @@ public record Sender(
         }
     }
 
-    /** With up to half as much again, so that those who were shed together do not return together. */
+    /** A node spreads its returns over whole seconds, so this adds only enough to spread them within one. */
     private static Duration retryAfter(@Nullable Answer answer) {
         String seconds = answer == null ? null : answer.header("Retry-After");
         long millis = seconds != null && seconds.matches("\\d{1,3}") ? Long.parseLong(seconds) * 1000 : 100;
-        return Duration.ofMillis(millis + ThreadLocalRandom.current().nextLong(millis / 2 + 1));
+        return Duration.ofMillis(millis + ThreadLocalRandom.current().nextLong(Math.min(millis, 1000) / 2 + 1));
     }
 
     private static RuntimeException giveUp(Call call, Exception failure) {

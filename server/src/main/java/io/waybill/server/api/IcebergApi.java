@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.waybill.catalog.Caller;
 import io.waybill.catalog.Clearance;
+import io.waybill.catalog.Deadline;
 import io.waybill.catalog.Operation;
 import io.waybill.catalog.Reply;
 import io.waybill.catalog.Request;
@@ -194,6 +195,14 @@ public final class IcebergApi {
         String intent = call.header(Headers.INTENT);
         if (intent != null) {
             parameters.put("intent", intent);
+        }
+        String timeout = call.header(Headers.TIMEOUT);
+        if (timeout != null) {
+            parameters.put(Deadline.TIMEOUT, timeout);
+        }
+        String spent = call.header(Headers.SPENT);
+        if (spent != null) {
+            parameters.put(Deadline.SPENT, spent);
         }
         String library = ClientLibrary.of(call.headers());
         if (library != null) {

@@ -118,6 +118,9 @@ public final class Listener {
         if (draining || isOneTooMany) {
             request.response().putHeader(HttpHeaders.CONNECTION, HttpHeaders.CLOSE);
         }
+        if (WaitingSocket.takeWait(((ConnectionBase) request.connection()).channel()) instanceof Duration waited) {
+            request.headers().set(Headers.SPENT, Long.toString(waited.toMillis()));
+        }
         request.response().putHeader(Headers.NODE, node);
         new Exchange(request, limits.buffers(), gate, lag).begin(routes);
     }

@@ -6,11 +6,13 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.nio.AbstractNioChannel;
+import io.netty.util.AttributeKey;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A connection in the {@link AcceptQueue}, which no event loop has yet. The end of a stream can be seen only behind its
@@ -21,6 +23,8 @@ final class WaitingSocket extends ChannelInboundHandlerAdapter {
     private static final int MOST_READ_AHEAD = 8 << 10;
 
     private static final int PIECE = 2 << 10;
+
+    private static final AttributeKey<Duration> WAITED = AttributeKey.valueOf(WaitingSocket.class, "waited");
 
     private final Channel channel;
     private final InetAddress host;
@@ -59,8 +63,14 @@ final class WaitingSocket extends ChannelInboundHandlerAdapter {
 
     /** Returns the channel, for a loop to take. */
     Channel resume() {
+        channel.attr(WAITED).set(waited());
         channel.pipeline().addFirst(this);
         return channel;
+    }
+
+    /** How long a connection waited to be read, once. Null if it did not. */
+    static @Nullable Duration takeWait(Channel channel) {
+        return channel.hasAttr(WAITED) ? channel.attr(WAITED).getAndSet(null) : null;
     }
 
     void close() {

@@ -1,6 +1,7 @@
 package io.waybill.server.routing;
 
 import com.sun.management.OperatingSystemMXBean;
+import io.waybill.server.scheduler.Jvm;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 
@@ -11,7 +12,7 @@ final class Meter {
 
     private final OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     /** Cores that are taken from the process later are missed, so they are counted once. */
-    private final int cores = Capacity.usableCores();
+    private final int cores = Jvm.usableCores();
 
     private long usedNanos = system.getProcessCpuTime();
     private long readAt = System.nanoTime();

@@ -10,6 +10,7 @@ import io.waybill.ledger.UnavailableException;
 import io.waybill.protocol.Problem;
 import io.waybill.server.http.BufferLimiter;
 import io.waybill.server.http.Threads;
+import io.waybill.server.scheduler.Scheduler;
 import io.waybill.tables.files.Parallel;
 import java.io.IOException;
 import java.util.Map;
@@ -31,7 +32,7 @@ public final class Router {
 
     private final Liveness liveness;
     private final Function<Request, @Nullable TableIdentifier> routeOf;
-    private final Admission catalog;
+    private final Scheduler scheduler;
     private final BufferLimiter buffers;
     private final Outbox outbox = new Outbox();
     private final ReplyCache replies;
@@ -41,7 +42,7 @@ public final class Router {
     public Router(
             Liveness liveness,
             Function<Request, @Nullable TableIdentifier> routeOf,
-            Admission catalog,
+            Scheduler scheduler,
             Messenger messenger,
             BufferLimiter buffers,
             ReplyCache replies) {
@@ -49,7 +50,7 @@ public final class Router {
         this.buffers = buffers;
         this.liveness = liveness;
         this.routeOf = routeOf;
-        this.catalog = catalog;
+        this.scheduler = scheduler;
         messenger.answer(Kind.REQUEST, this::serveForwarded);
         messenger.answer(Kind.LARGE_REQUEST, this::serveForwarded);
     }
@@ -72,14 +73,15 @@ public final class Router {
     private CompletableFuture<Reply> route(
             Request request, @Nullable TableIdentifier table, Set<String> candidates, boolean follows) {
         if (candidates.isEmpty()) {
-            return catalog.enter(request);
+            return scheduler.serve(request);
         }
         String owner = table == null ? nearest(candidates) : liveness.ownerOf(table, candidates);
         Peer peer = liveness.peer(owner);
         TableIdentifier followed = follows ? table : null;
         CompletableFuture<Reply> first = peer == null
-                ? liveness.servedHere.add(catalog.enter(request), followed)
-                : peer.forward(request, followed, replies)
+                ? liveness.servedHere.add(scheduler.serve(request), followed)
+                : scheduler
+                        .forward(request, owner, admitted -> peer.forward(admitted, followed, replies))
                         .thenCompose(
                                 reply -> fetchAhead(reply, request.operation().mutates()));
         return first.exceptionallyComposeAsync(
@@ -163,7 +165,7 @@ public final class Router {
 
     private CompletableFuture<Reply> serve(Wire.Forward forward) {
         callers.put(forward.id(), forward.request().abandoned());
-        return catalog.enter(forward.request()).whenComplete((_, _) -> callers.remove(forward.id()));
+        return scheduler.serve(forward.request()).whenComplete((_, _) -> callers.remove(forward.id()));
     }
 
     private byte[] serve(Wire.Pull pull) {

@@ -14,7 +14,9 @@ import io.waybill.protocol.Keys;
 import io.waybill.protocol.Ownership;
 import io.waybill.protocol.Problem;
 import io.waybill.server.http.Rejection;
+import io.waybill.storage.WholeFileIO;
 import io.waybill.tables.files.Parallel;
+import java.time.Duration;
 import java.util.UUID;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
@@ -71,6 +73,14 @@ public record Catalogs(Ledger ledger, OpenWarehouses warehouses) {
             OpenWarehouse warehouse = warehouses.ifOpen(request.warehouse());
             return warehouse != null && question.test(warehouse.catalog(), request);
         };
+    }
+
+    /** How long requests to the storage of a request's warehouse now wait for their turn. */
+    public Duration storageBacklog(Request request) {
+        OpenWarehouse warehouse = warehouses.ifOpen(request.warehouse());
+        return warehouse != null && warehouse.storage() instanceof WholeFileIO builtIn
+                ? builtIn.backlog()
+                : Duration.ZERO;
     }
 
     /** All warehouses share it. */

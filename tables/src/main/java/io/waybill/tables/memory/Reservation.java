@@ -19,6 +19,10 @@ public final class Reservation {
     private static final long BYTES_PER_JSON_BYTE = 3;
     private static final long BYTES_PER_JSON_VALUE = 100;
 
+    /** Parsing and decoding take about this long for each byte that they reserve. */
+    private static final long NANOS_PER_BYTE = 2;
+
+    private final Effort.Meter meter = Effort.current();
     private final WorkingMemory memory;
     private final long limit;
     private final Problem pastLimit;
@@ -43,7 +47,9 @@ public final class Reservation {
      */
     public static void take(long bytes) {
         if (CURRENT.isBound()) {
-            CURRENT.get().grow(bytes);
+            Reservation request = CURRENT.get();
+            request.grow(bytes);
+            request.meter.spend(NANOS_PER_BYTE * bytes);
         }
     }
 

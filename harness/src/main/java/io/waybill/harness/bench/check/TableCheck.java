@@ -102,8 +102,10 @@ final class TableCheck {
                 || (deed.operation() == Operation.UPSERT && table.live().contains(equalityDeletes(deed)))) {
             return Optional.of(true);
         }
-        // A delete file may be dropped once its data file has gone.
+        // A delete file may be dropped once its data file has gone. A delete that gave up while it planned has chosen
+        // none.
         boolean moot = deed.operation() == Operation.DELETE
+                && !deed.effect().files().isEmpty()
                 && !table.live().contains(deed.effect().files().getFirst());
         return moot || deed.operation() == Operation.EXPIRE ? Optional.empty() : Optional.of(false);
     }

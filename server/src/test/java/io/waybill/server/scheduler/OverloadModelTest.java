@@ -1,13 +1,13 @@
-package io.waybill.server.routing;
+package io.waybill.server.scheduler;
 
 import static io.waybill.catalog.Operation.APPEND;
 import static io.waybill.catalog.Operation.COMMIT_TABLE;
 import static io.waybill.catalog.Operation.LOAD_TABLE;
-import static io.waybill.server.routing.ModelNode.MILLI;
-import static io.waybill.server.routing.ModelNode.SECOND;
+import static io.waybill.server.scheduler.Time.MILLI;
+import static io.waybill.server.scheduler.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.waybill.server.routing.ModelNode.Group;
+import io.waybill.server.scheduler.ModelNode.Group;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;

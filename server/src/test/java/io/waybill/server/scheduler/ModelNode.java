@@ -1,32 +1,33 @@
-package io.waybill.server.routing;
+package io.waybill.server.scheduler;
 
+import static io.waybill.server.scheduler.Time.MILLI;
+import static io.waybill.server.scheduler.Time.SECOND;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.waybill.catalog.Caller;
 import io.waybill.catalog.Operation;
 import io.waybill.catalog.Reply;
 import io.waybill.catalog.Request;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
-import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.apache.iceberg.catalog.Namespace;
 
 /**
- * {@link Admission} in front of one core, and the clients of that node, in simulated time on the test's thread. A request
+ * A {@link Scheduler} in front of one core, and the clients of that node, in simulated time on the test's thread. A request
  * takes a third of its core time at its start and the rest after storage. Receiving, refusing and reconnecting cost time too.
  */
-final class ModelNode extends Cores {
-    static final long MILLI = 1_000_000;
-    static final long SECOND = 1000 * MILLI;
-
+final class ModelNode extends Clock implements Backend {
     private static final long COMMIT_NANOS = 900_000;
     private static final long RECEIVE_NANOS = 20_000;
     private static final long CONNECT_NANOS = 150_000;
@@ -36,14 +37,22 @@ final class ModelNode extends Cores {
     static final class Group {
         final List<Operation> steps;
         final List<Job> jobs = new ArrayList<>();
+        final Multiset<Integer> doneBySecond = HashMultiset.create();
         final String name;
+        String principal = "";
         int clients = 200;
         long timeoutNanos = 10 * SECOND;
         long storageNanos = 5 * MILLI;
         long loadNanos = 300_000;
+        /** The time that a client takes between two steps. */
+        long thinkNanos;
+        /** What each request costs besides, in a loop that meters it. */
+        long loopNanos;
+
         boolean obeysRetryAfter = true;
         int timeouts;
         int refusals;
+        int mostRefusalsOfARequest;
 
         Group(String name, Operation... steps) {
             this.name = name;
@@ -61,7 +70,13 @@ final class ModelNode extends Cores {
         }
 
         long doneIn(int second) {
-            return jobs.stream().filter(it -> it.done / SECOND == second).count();
+            return doneIn(second, second + 1);
+        }
+
+        long doneIn(int fromSecond, int toSecond) {
+            return IntStream.range(fromSecond, toSecond)
+                    .map(doneBySecond::count)
+                    .sum();
         }
 
         long gaveUp() {
@@ -74,6 +89,7 @@ final class ModelNode extends Cores {
         final Caller caller;
         long done = Long.MAX_VALUE;
         int step;
+        int refusals;
 
         Job(long due, Caller caller) {
             this.due = due;
@@ -81,36 +97,42 @@ final class ModelNode extends Cores {
         }
     }
 
-    private record Event(long at, long order, Runnable action) {}
-
     private record Task(long nanos, Runnable then) {}
 
     private final Deque<Task> runQueue = new ArrayDeque<>();
-    private final Queue<Event> events =
-            new PriorityQueue<>(Comparator.comparingLong(Event::at).thenComparingLong(Event::order));
     private final Set<Caller> decided = new HashSet<>();
+    private final Map<String, Group> groups = new HashMap<>();
     private final SplittableRandom random;
-    private final Admission admission;
-    private long now;
-    private long order;
+    private final Scheduler scheduler = new Scheduler(this, this, 4096);
+    private final Means unscheduled = new Means() {
+        @Override
+        public void execute(Runnable task) {
+            start(task);
+        }
+
+        @Override
+        public void spend(long nanos) {}
+    };
     private long coreFreeAt;
     private long loopFreeAt;
+    private long storageFreeAt;
     private boolean isComputing;
-    private int otherThreads;
 
-    /** Without the rule, every request starts at once. */
+    /** Without the scheduler, every request starts at once. */
     boolean hasRule = true;
+    /** The least time between two changes that storage takes. */
+    long storageGapNanos;
 
     ModelNode(long seed) {
         random = new SplittableRandom(seed);
-        admission =
-                new Admission(_ -> Reply.noContent(), request -> decided.contains(request.caller()), _ -> false, this);
     }
 
     void offer(Group group, int perSecond, int fromSecond, int toSecond) {
+        groups.put(group.name, group);
         for (long due = fromSecond * SECOND; due < toSecond * SECOND; ) {
             String client = group.name + random.nextInt(group.clients);
-            Job job = new Job(due, new Caller("", client, null, new UUID(0, random.nextLong()), null));
+            UUID key = new UUID(0, random.nextLong());
+            Job job = new Job(due, new Caller(group.principal, client, key.toString(), key, null));
             group.jobs.add(job);
             at(due, () -> send(group, job));
             due += (long) (random.nextExponential() * SECOND / perSecond);
@@ -121,43 +143,39 @@ final class ModelNode extends Cores {
         at(atNanos, () -> spend(nanos, () -> {}));
     }
 
-    void run(long untilNanos) {
-        while (!events.isEmpty() && events.element().at <= untilNanos) {
-            Event event = events.remove();
-            now = event.at;
-            event.action.run();
-        }
-        now = untilNanos;
-    }
-
-    /** Adds threads that wait for the core, or takes them away. */
-    void crowd(int threads) {
-        otherThreads += threads;
+    @Override
+    public long runnable() {
+        return runQueue.size() + (isComputing ? 1L : 0L);
     }
 
     @Override
-    int count() {
-        return hasRule ? 1 : Integer.MAX_VALUE;
+    public void start(Runnable task) {
+        compute(0, task);
     }
 
     @Override
-    protected long runnable() {
-        return otherThreads + runQueue.size() + (isComputing ? 1L : 0L);
+    public void afterRound(Runnable task) {
+        spend(0, task);
     }
 
     @Override
-    long nanoTime() {
-        return now;
+    public Work workOf(Request request) {
+        return means -> serve(groups.get(request.namespace().level(0)), request, means);
     }
 
     @Override
-    void start(Runnable work) {
-        compute(0, work);
+    public boolean isReplay(Request request) {
+        return decided.contains(request.caller());
     }
 
     @Override
-    void soon(Runnable task) {
-        at(now + MILLI, task);
+    public boolean mayBeAwaited(Request request) {
+        return false;
+    }
+
+    @Override
+    public boolean isStorageBehind(Request request) {
+        return storageFreeAt - now > 250 * MILLI;
     }
 
     private void send(Group group, Job job) {
@@ -165,23 +183,27 @@ final class ModelNode extends Cores {
             return;
         }
         Request request = new Request(
-                group.steps.get(job.step), Namespace.empty(), "t" + job.due, Map.of(), new byte[0], job.caller);
+                group.steps.get(job.step), Namespace.of(group.name), "t" + job.due, Map.of(), new byte[0], job.caller);
         CompletableFuture<Reply> answer = new CompletableFuture<>();
         at(now + group.timeoutNanos, () -> {
-            if (answer.cancel(false)) {
+            if (answer.complete(Reply.noContent().with("Timed-Out", true))) {
                 group.timeouts++;
                 request.abandoned().complete(null);
                 spend(CONNECT_NANOS, () -> {});
                 send(group, job);
             }
         });
-        var _ = answer.thenAccept(reply -> hear(group, job, reply));
         spend(RECEIVE_NANOS, () -> {
-            var _ = admission.enter(request).thenAccept(reply -> {
-                if (reply.status() == 429) {
-                    spend(RECEIVE_NANOS, () -> answer.complete(reply));
+            var _ = (hasRule ? scheduler.serve(request) : workOf(request).start(unscheduled)).thenAccept(reply -> {
+                Runnable hear = () -> {
+                    if (answer.complete(reply)) {
+                        hear(group, job, reply);
+                    }
+                };
+                if (reply.status() >= 429) {
+                    spend(RECEIVE_NANOS, hear);
                 } else {
-                    serve(group, request, () -> answer.complete(reply));
+                    hear.run();
                 }
             });
         });
@@ -191,19 +213,41 @@ final class ModelNode extends Cores {
         String retryAfter = reply.headers().get("Retry-After");
         if (retryAfter != null) {
             group.refusals++;
+            group.mostRefusalsOfARequest = Math.max(group.mostRefusalsOfARequest, ++job.refusals);
             at(now + (group.obeysRetryAfter ? Long.parseLong(retryAfter) * SECOND : MILLI), () -> send(group, job));
         } else if (++job.step < group.steps.size()) {
-            send(group, job);
+            job.refusals = 0;
+            at(now + group.thinkNanos, () -> send(group, job));
         } else {
             job.done = now;
+            group.doneBySecond.add((int) (now / SECOND));
         }
     }
 
-    private void serve(Group group, Request request, Runnable answer) {
-        long cost = request.operation().mutates() && decided.add(request.caller()) ? COMMIT_NANOS : group.loadNanos;
+    private CompletableFuture<Reply> serve(Group group, Request request, Means means) {
+        boolean isNew = request.operation().mutates() && decided.add(request.caller());
+        long cost = isNew ? COMMIT_NANOS : group.loadNanos;
         long storage = group.storageNanos / 2 + random.nextLong(group.storageNanos);
-        // The request's thread has the core now, and keeps it.
-        runQueue.addFirst(new Task(cost / 3, () -> at(now + storage, () -> compute(cost - cost / 3, answer))));
+        CompletableFuture<Reply> reply = new CompletableFuture<>();
+        Runnable finish = () -> compute(cost - cost / 3, () -> reply.complete(Reply.noContent()));
+        Runnable store = () -> {
+            storageFreeAt = Math.max(storageFreeAt, now) + (isNew ? storageGapNanos : 0);
+            at((isNew ? storageFreeAt : now) + storage, finish);
+        };
+        // The request's thread has the core then, and keeps it.
+        means.execute(() -> runQueue.addFirst(new Task(cost / 3, () -> loop(group.loopNanos, means, store))));
+        return reply;
+    }
+
+    private void loop(long nanosLeft, Means means, Runnable then) {
+        if (nanosLeft <= 0) {
+            then.run();
+        } else {
+            compute(MILLI, () -> {
+                means.spend(MILLI);
+                at(now + rest, () -> loop(nanosLeft - MILLI, means, then));
+            });
+        }
     }
 
     /** On a request's thread. */
@@ -226,14 +270,10 @@ final class ModelNode extends Cores {
         }
     }
 
-    /** On the event loop, which takes the core from requests' threads, and which the rule does not see. */
+    /** On the event loop, which takes the core from requests' threads. */
     private void spend(long nanos, Runnable then) {
         coreFreeAt = Math.max(coreFreeAt, now) + nanos;
         loopFreeAt = Math.max(loopFreeAt, now) + nanos;
         at(loopFreeAt, then);
-    }
-
-    private void at(long time, Runnable action) {
-        events.add(new Event(time, order++, action));
     }
 }

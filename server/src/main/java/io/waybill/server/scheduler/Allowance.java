@@ -1,0 +1,38 @@
+package io.waybill.server.scheduler;
+
+import static io.waybill.server.scheduler.Time.MILLI;
+import static io.waybill.server.scheduler.Time.SECOND;
+
+/**
+ * How many requests a principal may have in service beside other principals'. Taking turns to start is not enough, since most
+ * of a commit's work comes later, in waves that every other request waits behind. So it is cut whenever a lighter principal has
+ * to wait, and otherwise doubles each second, up to twice what is in use.
+ */
+final class Allowance {
+    private static final double FIRST_PER_CORE = 32;
+    private static final double LEAST_PER_CORE = 2;
+    private static final double KEPT_BY_CUT = 0.8;
+    private static final long STEP = 20 * MILLI;
+
+    private final int cores;
+    private double most;
+    private long grownAt;
+
+    Allowance(int cores) {
+        this.cores = cores;
+        most = FIRST_PER_CORE * cores;
+    }
+
+    boolean admits(int inService, long now) {
+        if (now - grownAt >= STEP) {
+            double grown = most * Math.pow(2, (double) (now - grownAt) / SECOND);
+            most = Math.min(grown, Math.max(FIRST_PER_CORE * cores, 2.0 * inService));
+            grownAt = now;
+        }
+        return inService < most;
+    }
+
+    void cut(int inService) {
+        most = Math.max(LEAST_PER_CORE * cores, Math.min(most, KEPT_BY_CUT * inService));
+    }
+}

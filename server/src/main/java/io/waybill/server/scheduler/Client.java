@@ -1,0 +1,103 @@
+package io.waybill.server.scheduler;
+
+import static io.waybill.server.scheduler.Time.MILLI;
+import static io.waybill.server.scheduler.Time.SECOND;
+
+import org.jspecify.annotations.Nullable;
+
+/** What a node has lately seen of one client: whether its loads lead to commits, what it has begun, and its timeout. */
+final class Client {
+    /** Each change earns a client so many reads that count as a writer's. */
+    private static final int CREDIT_PER_CHANGE = 4;
+
+    private static final int MOST_CREDIT = 64;
+
+    private static final double FEW_READS = 8;
+    private static final long READS_REMEMBERED = 2 * SECOND;
+
+    private static final int MOST_PASSES = 32;
+    private static final long PASS_LASTS = 3 * SECOND;
+
+    /** A client that hangs up sooner has left for another reason, such as a failover. */
+    private static final long SHORTEST_TIMEOUT = 400 * MILLI;
+
+    private static final long TIMEOUT_REMEMBERED = 60 * SECOND;
+
+    private record Pass(int table, long until) {}
+
+    private int credit;
+    private int loads;
+    private double reads;
+    private long readAt;
+    private @Nullable Pass @Nullable [] passes;
+    private int nextPass;
+    private long timeout;
+    private long hungUpAt;
+
+    /** The kind of a read that begins an operation. */
+    Kind read(long now) {
+        if (credit > 0) {
+            credit--;
+            return Kind.NEW;
+        }
+        reads = 1 + reads * Math.exp((double) Math.min(0, readAt - now) / READS_REMEMBERED);
+        readAt = now;
+        return reads > FEW_READS ? Kind.BROWSING : Kind.READING;
+    }
+
+    int recentReads() {
+        return (int) reads;
+    }
+
+    /** For a writer's read that was not served. */
+    void refund() {
+        credit = Math.min(credit + 1, MOST_CREDIT);
+    }
+
+    /**
+     * Whether a standard commit ends an operation, as it does if its writer has loaded tables, however long ago. It has then
+     * written files too, and each moment makes a conflict likelier.
+     */
+    boolean hasPrepared() {
+        boolean hasLoaded = loads > 0;
+        loads -= hasLoaded ? 1 : 0;
+        return hasLoaded;
+    }
+
+    void loaded() {
+        loads = Math.min(loads + 1, MOST_CREDIT);
+    }
+
+    void changed() {
+        credit = Math.min(credit + CREDIT_PER_CHANGE, MOST_CREDIT);
+    }
+
+    /** Has its next request about a table count as part of an operation that has begun. */
+    void grantPass(int table, long now) {
+        if (passes == null) {
+            passes = new Pass[MOST_PASSES];
+        }
+        passes[nextPass] = new Pass(table, now + PASS_LASTS);
+        nextPass = (nextPass + 1) % MOST_PASSES;
+    }
+
+    boolean takePass(int table, long now) {
+        for (int i = 0; passes != null && i < MOST_PASSES; i++) {
+            if (passes[i] instanceof Pass pass && pass.table == table && now < pass.until) {
+                passes[i] = null;
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** A timeout costs a new connection and is retried at once, whereas a refusal is cheap and sends its client away. */
+    void hungUp(long age, long now) {
+        timeout = Math.max(age, SHORTEST_TIMEOUT);
+        hungUpAt = now;
+    }
+
+    long timeout(long now) {
+        return now - hungUpAt < TIMEOUT_REMEMBERED ? timeout : Long.MAX_VALUE;
+    }
+}

@@ -1,0 +1,120 @@
+package io.waybill.server.scheduler;
+
+import static io.waybill.server.scheduler.Time.MILLI;
+import static io.waybill.server.scheduler.Time.SECOND;
+
+/**
+ * A bound on some of the work in service. A request that has had its turn for a core and finds a gate closed waits at that
+ * gate, where it holds up no other work, and can still be refused or dropped.
+ */
+abstract sealed class Gate {
+    final Line line = new Line();
+    int inService;
+
+    abstract boolean admits(Ticket ticket, long now);
+
+    void enter(long now) {
+        inService++;
+    }
+
+    /** A principal that has little in service gets past a bound that another has filled, by a quarter. */
+    final boolean isWithin(int bound, Ticket ticket) {
+        return inService < bound || (inService < bound + bound / 4 && ticket.account.inService < bound / 8);
+    }
+
+    /** For one table's requests of one sort. A commit is cheap to start and dear later, so room on the cores is not enough. */
+    static final class Table extends Gate {
+        /** Enough for 1,000 commits a second on slow storage, and a quarter of what a node takes on by default. */
+        static final int MOST = 1024;
+
+        /** The bound while it is late, which is when its callers give up or are refused. */
+        static final int MOST_PER_CORE_IF_LATE = 32;
+
+        static final long LATE_FOR = 2 * SECOND;
+
+        final Object key;
+        private final Backend backend;
+        private final int mostIfLate;
+        /** The tickets that have this gate and have not ended. */
+        int users;
+
+        private long lateUntil;
+
+        Table(Object key, Backend backend, int cores) {
+            this.key = key;
+            this.backend = backend;
+            mostIfLate = Math.min(MOST_PER_CORE_IF_LATE * cores, MOST);
+        }
+
+        void noteLate(long now) {
+            lateUntil = now + LATE_FOR;
+        }
+
+        @Override
+        boolean admits(Ticket ticket, long now) {
+            return isWithin(now < lateUntil ? mostIfLate : MOST, ticket)
+                    || (ticket.peer == null && backend.mayBeAwaited(ticket.request));
+        }
+    }
+
+    /** For a warehouse's changes. While storage is behind, one that started would only make the others late. */
+    static final class Changes extends Gate {
+        private final Backend backend;
+        private final int most;
+
+        Changes(Backend backend, int most) {
+            this.backend = backend;
+            this.most = most;
+        }
+
+        @Override
+        boolean admits(Ticket ticket, long now) {
+            return (isWithin(most, ticket) && (inService == 0 || !backend.isStorageBehind(ticket.request)))
+                    || (inService < most + most / 4 && backend.mayBeAwaited(ticket.request));
+        }
+    }
+
+    /**
+     * For a principal's like requests. Each lengthy one in service slows all others by a slice of its work. So if most are
+     * lengthy, they get idle cores, and beyond those about a quarter of the node.
+     */
+    static final class Costly extends Gate {
+        /** A request is lengthy once it has cost this much. */
+        static final long LENGTHY = 5 * MILLI;
+
+        private static final int PARTS_OF_NODE = 4;
+        private static final long LONGEST_REST = 100 * MILLI;
+        /** A request replaces this part of an average. */
+        private static final double SMOOTHING = 0.125;
+
+        private final Room room;
+        private double weightOfNext = 2;
+        private double lengthyShare;
+        private long restsUntil;
+
+        Costly(Room room) {
+            this.room = room;
+        }
+
+        /** Called once for each request, as soon as this is known. */
+        void note(boolean isLengthy) {
+            weightOfNext = Math.max(SMOOTHING, weightOfNext / 2);
+            lengthyShare += weightOfNext * ((isLengthy ? 1 : 0) - lengthyShare);
+        }
+
+        void spend(long cost, long now) {
+            restsUntil = Math.min(Math.max(restsUntil, now) + PARTS_OF_NODE * cost / room.cores(), now + LONGEST_REST);
+        }
+
+        @Override
+        void enter(long now) {
+            super.enter(now);
+            spend(lengthyShare < 0.5 ? 0 : LENGTHY, now);
+        }
+
+        @Override
+        boolean admits(Ticket ticket, long now) {
+            return lengthyShare < 0.5 || room.hasIdleCore() || now >= restsUntil;
+        }
+    }
+}

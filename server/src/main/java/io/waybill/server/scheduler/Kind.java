@@ -1,0 +1,48 @@
+package io.waybill.server.scheduler;
+
+import static io.waybill.server.scheduler.Time.SECOND;
+
+/**
+ * What a request is to its sender's operation, such as a stock client's load, refresh and commit. Each principal has a line
+ * for each kind, and they share its part of the node by their weights.
+ */
+enum Kind {
+    /** Its operation has cost work already, which a refusal would waste. */
+    BEGUN(128, 4 * SECOND, 2),
+    /** It was refused, and has come back when it was told to. */
+    RETURNED(8, 2 * SECOND, 4),
+    /** It begins an operation that is likely to change a table. It weighs as much as the backlog, so neither holds up the other. */
+    NEW(8, 2 * SECOND, 4),
+    /** A read from a client that has lately read little, and written less. It may be a new writer's. */
+    READING(1, 2 * SECOND, 4),
+    /** A read from a client that reads much and writes little. */
+    BROWSING(1, 2 * SECOND, 4);
+
+    final int weight;
+    private final long longestWait;
+    private final int partsOfTimeout;
+
+    Kind(int weight, long longestWait, int partsOfTimeout) {
+        this.weight = weight;
+        this.longestWait = longestWait;
+        this.partsOfTimeout = partsOfTimeout;
+    }
+
+    /** Whether the rest of a timeout may be too short for its service. */
+    boolean leavesTooLittle(long age, long timeout) {
+        return age >= timeout / partsOfTimeout;
+    }
+
+    boolean hasWaitedInFull(long waited) {
+        return waited >= longestWait;
+    }
+
+    /** Whether it may be the first request of an operation that has more. */
+    boolean begins() {
+        return this != BEGUN && this != BROWSING;
+    }
+
+    boolean onlyReads() {
+        return this == READING || this == BROWSING;
+    }
+}

@@ -1,0 +1,94 @@
+package io.waybill.server.scheduler;
+
+import static io.waybill.server.scheduler.Time.MILLI;
+import static io.waybill.server.scheduler.Time.SECOND;
+
+import java.util.Comparator;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Requests that wait, at first in order of arrival, so that a burst or a pause costs no refusal. Once one has waited in full,
+ * the line <em>stands</em>: more is offered than it can serve, and a longer wait would only hold connections and use up
+ * timeouts. It then serves first tries newest first, and refuses them after a moment.
+ */
+final class Line {
+    private static final long BRIEF_WAIT = 100 * MILLI;
+    private static final long STANDS_AFTER_REFUSAL = SECOND;
+
+    /** @param order among those of one rank */
+    record Place(int rank, long order, long number) implements Comparable<Place> {
+        private static final Comparator<Place> ORDER = Comparator.comparingInt(Place::rank)
+                .thenComparingLong(Place::order)
+                .thenComparingLong(Place::number);
+
+        @Override
+        public int compareTo(Place other) {
+            return ORDER.compare(this, other);
+        }
+    }
+
+    private final NavigableMap<Place, Ticket> tickets = new TreeMap<>();
+    private long arrivals;
+    private long standsUntil;
+
+    /** What has begun goes first, then what was refused longest ago, and then the clients that have read least. */
+    void add(Ticket ticket, long now) {
+        long number = ++arrivals;
+        ticket.line = this;
+        if (ticket.kind == Kind.BEGUN) {
+            ticket.place = new Place(0, 0, number);
+        } else if (ticket.refusedAt != 0) {
+            ticket.place = new Place(1, ticket.refusedAt, number);
+        } else {
+            int reads = ticket.kind == Kind.READING ? ticket.client.recentReads() : 0;
+            ticket.place = new Place(2 + reads, stands(now) ? -number : number, number);
+        }
+        tickets.put(ticket.place, ticket);
+    }
+
+    /** The request that is next, if any. */
+    @Nullable
+    Ticket peek() {
+        return tickets.isEmpty() ? null : tickets.firstEntry().getValue();
+    }
+
+    void remove(Ticket ticket) {
+        tickets.remove(ticket.place);
+    }
+
+    boolean isEmpty() {
+        return tickets.isEmpty();
+    }
+
+    boolean stands(long now) {
+        return now < standsUntil;
+    }
+
+    /**
+     * Takes out those that have waited long enough, and returns the longest wait of the rest.
+     *
+     * @param mostEarly bounds the refusals after a brief wait, since clients that come back at once would spin
+     */
+    long sweep(long now, int mostEarly, Consumer<Ticket> refuse) {
+        long longest = 0;
+        int refused = 0;
+        for (var lastFirst = tickets.reversed().values().iterator(); lastFirst.hasNext(); ) {
+            Ticket ticket = lastFirst.next();
+            long waited = ticket.waited(now);
+            boolean isEarly = refused < mostEarly && stands(now) && ticket.isFirstTry() && waited >= BRIEF_WAIT;
+            if (isEarly || ticket.kind.hasWaitedInFull(waited)) {
+                standsUntil = now + STANDS_AFTER_REFUSAL;
+            } else if (!ticket.isNearItsDeadline(now)) {
+                longest = Math.max(longest, waited);
+                continue;
+            }
+            lastFirst.remove();
+            refused++;
+            refuse.accept(ticket);
+        }
+        return longest;
+    }
+}

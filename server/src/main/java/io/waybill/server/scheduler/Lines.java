@@ -1,0 +1,444 @@
+package io.waybill.server.scheduler;
+
+import static io.waybill.server.scheduler.Time.MICRO;
+import static io.waybill.server.scheduler.Time.MILLI;
+import static io.waybill.server.scheduler.Time.SECOND;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import io.waybill.catalog.Operation;
+import io.waybill.catalog.Reply;
+import io.waybill.catalog.Request;
+import io.waybill.protocol.Problem;
+import io.waybill.protocol.WarehouseId;
+import io.waybill.server.scheduler.Ticket.State;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.iceberg.catalog.Namespace;
+import org.jspecify.annotations.Nullable;
+
+/** The scheduler's state and rules. It has no thread and no clock: one caller at a time tells it what has happened, and when. */
+final class Lines {
+    // The estimates of CPU, to which a request adds what it meters as it runs.
+    static final long COST_OF_READ = 100 * MICRO;
+    static final long COST_OF_CHANGE = 500 * MICRO;
+    private static final long COST_OF_REFUSAL = 40 * MICRO;
+    private static final long COST_OF_REPLY_BYTE = 4;
+
+    static final long SWEEP_PAUSE = 20 * MILLI;
+    /** For each line and core. That is 1,000 a second, which takes about a twentieth of a core. */
+    private static final int EARLY_REFUSALS_PER_SWEEP = 20;
+
+    private static final int MOST_CLIENTS = 20_000;
+    private static final long ACCOUNT_KEPT = 600 * SECOND;
+
+    /** What is to be done outside, once the state is whole again. */
+    interface Effects {
+        void start(Ticket ticket);
+
+        /** Finds out whether a change is decided, and then calls {@link #examined}. */
+        void examine(Ticket ticket, boolean hasTwin);
+
+        /** The same for one that goes on waiting, but it calls {@link #foundReplay}, and only if so. */
+        void lookUp(Ticket ticket);
+
+        /** @param mayLand by another sending, which a 429 would deny */
+        void refuse(Ticket ticket, boolean mayLand, int secondsAway);
+    }
+
+    /** Loads wait for commits, a replay needs neither to end, and a lender's requests wait for those that it relays. */
+    private record TableKey(
+            WarehouseId warehouse, Namespace namespace, String name, boolean isChange, boolean isApart) {}
+
+    /** One warehouse's storage may be down while the others' is well. */
+    private record ChangesKey(WarehouseId warehouse, boolean isRelayed) {}
+
+    private record PeerKey(String peer, Account account, Kind kind) {}
+
+    private final Backend backend;
+    private final Room room;
+    private final Effects effects;
+    private final int cores;
+    private final int mostChanges;
+
+    private final Map<String, Account> accounts = new HashMap<>();
+    private final Map<Integer, Client> clients = new LinkedHashMap<>(16, 0.75f, true) {
+        @Override
+        protected boolean removeEldestEntry(Map.Entry<Integer, Client> eldest) {
+            return size() > MOST_CLIENTS;
+        }
+    };
+    private final Map<Object, Gate.Table> tables = new HashMap<>();
+    private final Map<ChangesKey, Gate> changes = new HashMap<>();
+    private final Appointments appointments = new Appointments();
+    /** The changes that have not ended. */
+    private final Multiset<Integer> sendings = HashMultiset.create();
+
+    // Those whose lines may hold a request.
+    private final Set<Account> waiting = new LinkedHashSet<>();
+    private final Set<Gate> holding = new LinkedHashSet<>();
+
+    private long lastTag;
+    private long delay;
+    private long tidiedAt;
+    private @Nullable Account heaviest;
+    private @Nullable Account servedLast;
+    /** When one principal was last served after another. */
+    private long switchedAt;
+
+    Lines(Backend backend, Room room, Effects effects, int cores, int mostChanges) {
+        this.backend = backend;
+        this.room = room;
+        this.effects = effects;
+        this.cores = cores;
+        this.mostChanges = mostChanges;
+    }
+
+    boolean isEmpty() {
+        return waiting.isEmpty() && holding.isEmpty();
+    }
+
+    /** At the last sweep, the longest that a request which is part of a write had waited for a core. */
+    long delay() {
+        return waiting.isEmpty() ? 0 : delay;
+    }
+
+    List<Usage> usage() {
+        return accounts.values().stream()
+                .map(account -> account.tally.of(account.name))
+                .toList();
+    }
+
+    void arrive(Ticket ticket, long now) {
+        ticket.account = accountOf(ticket.request, now);
+        ticket.account.open++;
+        ticket.client = clients.computeIfAbsent(ticket.clientId, _ -> new Client());
+        ticket.kind = kindOf(ticket, now);
+        if (ticket.isChange) {
+            sendings.add(ticket.sendingId);
+        }
+        enqueue(ticket, now);
+    }
+
+    /** Starts what there is room for. */
+    void dispatch(long now) {
+        if (!holding.isEmpty()) {
+            for (Gate gate : List.copyOf(holding)) {
+                for (Ticket next; (next = gate.line.peek()) != null && gate.admits(next, now) && room.onCores(); ) {
+                    gate.line.remove(next);
+                    startOrHold(next, now);
+                }
+            }
+        }
+        for (Ticket next; !waiting.isEmpty() && room.onCores() && (next = next(now)) != null; ) {
+            next.line.remove(next);
+            startOrHold(next, now);
+        }
+    }
+
+    /** Refuses what has waited long enough. */
+    void sweep(long now) {
+        int mostEarly = EARLY_REFUSALS_PER_SWEEP * cores;
+        delay = 0;
+        for (Account account : waiting) {
+            delay = Math.max(
+                    delay,
+                    account.sweep(
+                            now, requireNonNullElse(heaviest, account), mostEarly, ticket -> expire(ticket, now)));
+        }
+        for (Gate gate : holding) {
+            var _ = gate.line.sweep(now, mostEarly, ticket -> expire(ticket, now));
+        }
+        waiting.removeIf(account -> !account.isWaiting());
+        holding.removeIf(gate -> gate.line.isEmpty());
+    }
+
+    void examined(Ticket ticket, boolean hasTwin, boolean isReplay, long now) {
+        if (isReplay) {
+            foundReplay(ticket, now);
+        } else if (ticket.state == State.LEAVING) {
+            refuse(ticket, hasTwin, now);
+        }
+    }
+
+    /** A replay ends an operation, and needs none of the changes in service to end. So it waits again, apart from them. */
+    void foundReplay(Ticket ticket, long now) {
+        if (ticket.isReplay || (ticket.state != State.WAITING && ticket.state != State.LEAVING)) {
+            return;
+        }
+        ticket.line.remove(ticket);
+        leaveTable(ticket);
+        ticket.isReplay = true;
+        ticket.kind = Kind.BEGUN;
+        ticket.state = State.WAITING;
+        enqueue(ticket, now);
+    }
+
+    void hungUp(Ticket ticket, long now) {
+        if (ticket.state == State.ENDED) {
+            return;
+        }
+        ticket.client.hungUp(ticket.age(now), now);
+        if (ticket.state == State.WAITING) {
+            ticket.line.remove(ticket);
+            refuse(ticket, hasTwin(ticket), now);
+        } else if (ticket.state == State.IN_SERVICE) {
+            if (ticket.kind != Kind.BROWSING) {
+                ticket.client.grantPass(ticket.tableId, now);
+            }
+            if (ticket.table != null && (delay() > 0 || !room.onCores())) {
+                ticket.table.noteLate(now);
+            }
+        }
+    }
+
+    /** Counts what a request in service has metered. */
+    void spend(Ticket ticket, long cost, long now) {
+        if (ticket.state != State.IN_SERVICE) {
+            return;
+        }
+        boolean wasLengthy = ticket.isLengthy();
+        charge(ticket, cost, now);
+        ticket.alike.spend(cost, now);
+        if (ticket.isLengthy() && !wasLengthy) {
+            room.countLengthy(1);
+            ticket.alike.note(true);
+        }
+    }
+
+    /** @param reply null if it failed */
+    void finish(Ticket ticket, @Nullable Reply reply, long metered, long now) {
+        long bytes = reply == null ? 0 : reply.content().length();
+        room.giveLoops(COST_OF_REPLY_BYTE * bytes);
+        spend(ticket, metered + COST_OF_REPLY_BYTE * bytes, now);
+        if (ticket.isLengthy()) {
+            room.countLengthy(-1);
+        } else {
+            ticket.alike.note(false);
+        }
+        Usage.Tally tally = ticket.account.tally;
+        tally.served++;
+        tally.bytes += ticket.request.body().length + bytes;
+        ticket.account.inService--;
+        for (Gate gate : ticket.gates) {
+            gate.inService--;
+        }
+        if (ticket.peer != null && reply != null && reply.status() == Problem.OVERLOADED.status()) {
+            noteOwnersRefusal(ticket, reply, now);
+        } else if (leadsOn(ticket)) {
+            ticket.client.grantPass(ticket.tableId, now);
+        }
+        end(ticket);
+    }
+
+    /** A first load is followed by a refresh or an append, and a standard commit by a refresh. */
+    private static boolean leadsOn(Ticket ticket) {
+        return ticket.isChange
+                ? ticket.request.operation() == Operation.COMMIT_TABLE
+                : ticket.kind.begins() && !ticket.request.name().isEmpty();
+    }
+
+    /** From now on few like it are forwarded at a time, and the rest are refused here, at no cost to the owner. */
+    private void noteOwnersRefusal(Ticket ticket, Reply reply, long now) {
+        if (ticket.table != null) {
+            ticket.table.noteLate(now);
+        }
+        expectBack(ticket, Scheduler.secondsAway(reply), now);
+    }
+
+    private Kind kindOf(Ticket ticket, long now) {
+        boolean hasPass = ticket.client.takePass(ticket.tableId, now);
+        if (hasPass || ticket.request.relayed() || (ticket.isStandardCommit() && ticket.client.hasPrepared())) {
+            return Kind.BEGUN;
+        }
+        ticket.refusedAt = appointments.keep(ticket, now);
+        Kind kind = ticket.isChange ? Kind.NEW : ticket.client.read(now);
+        return kind == Kind.NEW && ticket.refusedAt != 0 ? Kind.RETURNED : kind;
+    }
+
+    private void enqueue(Ticket ticket, long now) {
+        ticket.alike = ticket.account.alike(ticket, room);
+        ticket.table = tableOf(ticket);
+        ticket.gates = gatesOf(ticket);
+        Account account = ticket.account;
+        if (ticket.request.operation() == Operation.BORROW) {
+            start(ticket, now); // A loan serves work that is in service already.
+        } else if (waiting.isEmpty() && account.isDue(ticket, now) && hasRoomFor(ticket, now) && room.onCores()) {
+            startOrHold(ticket, now);
+        } else {
+            account.line(ticket.kind).add(ticket, now);
+            waiting.add(account);
+        }
+    }
+
+    private List<Gate> gatesOf(Ticket ticket) {
+        List<Gate> gates = new ArrayList<>(3);
+        if (ticket.table != null) {
+            gates.add(ticket.table);
+        }
+        if (ticket.isChange && !ticket.isReplay) {
+            gates.add(changes.computeIfAbsent(
+                    new ChangesKey(ticket.warehouse, ticket.request.relayed()),
+                    _ -> new Gate.Changes(backend, mostChanges)));
+        }
+        gates.add(ticket.alike);
+        return gates;
+    }
+
+    private Gate.@Nullable Table tableOf(Ticket ticket) {
+        Request request = ticket.request;
+        if (ticket.peer == null && request.name().isEmpty()) {
+            return null;
+        }
+        Object key = ticket.peer != null
+                ? new PeerKey(ticket.peer, ticket.account, ticket.kind)
+                : new TableKey(
+                        ticket.warehouse,
+                        request.namespace(),
+                        request.name(),
+                        ticket.isChange,
+                        ticket.isReplay || request.relayed());
+        Gate.Table table = tables.computeIfAbsent(key, _ -> new Gate.Table(key, backend, cores));
+        table.users++;
+        return table;
+    }
+
+    private void leaveTable(Ticket ticket) {
+        if (ticket.table != null && --ticket.table.users == 0) {
+            tables.remove(ticket.table.key);
+        }
+    }
+
+    private @Nullable Ticket next(long now) {
+        Ticket best = null;
+        long bestTag = Long.MAX_VALUE;
+        for (var all = waiting.iterator(); all.hasNext(); ) {
+            Account account = all.next();
+            long tag = Math.max(account.tag, lastTag);
+            if (tag < bestTag && account.next(now) instanceof Ticket first && hasRoomFor(first, now)) {
+                best = first;
+                bestTag = tag;
+            } else if (!account.isWaiting()) {
+                all.remove();
+            }
+        }
+        return best;
+    }
+
+    private boolean hasRoomFor(Ticket ticket, long now) {
+        // In this order, so that the allowance follows the work of a principal that is alone.
+        return (ticket.account.hasRoom(now) || now - switchedAt > SECOND) && room.onLoopsFor(ticket);
+    }
+
+    private void startOrHold(Ticket ticket, long now) {
+        if (ticket.reply.isDone()) {
+            end(ticket); // The node has given up its table.
+            return;
+        }
+        for (Gate gate : ticket.gates) {
+            if (!gate.admits(ticket, now)) {
+                gate.line.add(ticket, now);
+                holding.add(gate);
+                if (ticket.isChange && !ticket.isReplay) {
+                    effects.lookUp(ticket);
+                }
+                return;
+            }
+        }
+        start(ticket, now);
+    }
+
+    private void start(Ticket ticket, long now) {
+        ticket.state = State.IN_SERVICE;
+        for (Gate gate : ticket.gates) {
+            gate.enter(now);
+        }
+        ticket.account.start(ticket, lastTag, now);
+        lastTag = ticket.account.tag;
+        if (!ticket.account.equals(servedLast)) {
+            switchedAt = servedLast == null ? 0 : now;
+            servedLast = ticket.account;
+        }
+        charge(ticket, ticket.isChange ? COST_OF_CHANGE : COST_OF_READ, now);
+        if (ticket.isChange) {
+            ticket.client.changed();
+        } else {
+            ticket.client.loaded();
+        }
+        room.take(ticket);
+        effects.start(ticket);
+    }
+
+    private void charge(Ticket ticket, long cost, long now) {
+        Account account = ticket.account;
+        account.charge(ticket.kind, cost, now);
+        if (!account.equals(heaviest) && (heaviest == null || account.cost(now) > heaviest.cost(now))) {
+            heaviest = account;
+        }
+        ticket.cost += cost;
+    }
+
+    private boolean hasTwin(Ticket ticket) {
+        return ticket.isChange && sendings.count(ticket.sendingId) > 1;
+    }
+
+    private void expire(Ticket ticket, long now) {
+        if (ticket.isChange && !ticket.isReplay) {
+            ticket.state = State.LEAVING;
+            // The twin is looked for first, since it may be decided meanwhile.
+            effects.examine(ticket, hasTwin(ticket));
+        } else if (ticket.isReplay && ticket.account.inService < cores) {
+            start(ticket, now); // Its sender learns an outcome, and has too little in service to cost the others much.
+        } else {
+            refuse(ticket, ticket.isReplay, now);
+        }
+    }
+
+    private void refuse(Ticket ticket, boolean mayLand, long now) {
+        Account account = ticket.account;
+        int away = account.appoint(ticket, (double) cores / Math.max(1, waiting.size()), now);
+        account.tally.refused++;
+        account.charge(null, COST_OF_REFUSAL, now);
+        expectBack(ticket, away, now);
+        end(ticket);
+        effects.refuse(ticket, mayLand, away);
+    }
+
+    private void expectBack(Ticket ticket, int secondsAway, long now) {
+        if (ticket.kind == Kind.BEGUN) {
+            ticket.client.grantPass(ticket.tableId, now);
+            return;
+        }
+        if (!ticket.isChange && !ticket.kind.onlyReads()) {
+            ticket.client.refund();
+        }
+        appointments.add(ticket, now, secondsAway);
+    }
+
+    private void end(Ticket ticket) {
+        ticket.state = State.ENDED;
+        ticket.account.open--;
+        leaveTable(ticket);
+        if (ticket.isChange) {
+            sendings.remove(ticket.sendingId);
+        }
+    }
+
+    private Account accountOf(Request request, long now) {
+        if (now - tidiedAt > ACCOUNT_KEPT / 10) {
+            tidiedAt = now;
+            accounts.values().removeIf(idle -> idle.open == 0 && now - idle.seenAt > ACCOUNT_KEPT);
+            changes.values().removeIf(gate -> gate.inService == 0 && isEmpty());
+        }
+        Account account =
+                accounts.computeIfAbsent(request.caller().principal().name(), name -> new Account(name, cores, now));
+        account.seenAt = now;
+        return account;
+    }
+}

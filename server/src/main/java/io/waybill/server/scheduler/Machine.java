@@ -1,0 +1,23 @@
+package io.waybill.server.scheduler;
+
+/** All that the {@link Scheduler} knows of time and threads, so that a test can put a model in its place. */
+public interface Machine {
+    long nanoTime();
+
+    int cores();
+
+    /** The requests' threads that have a core or wait for one. */
+    long runnable();
+
+    /** Runs a task on such a thread. */
+    void start(Runnable task);
+
+    /** Has the calling thread leave its core to others, for at least so long. */
+    void giveWay(long nanos);
+
+    /** Runs a task in a millisecond, on a thread that may block and does not queue behind requests. */
+    void soon(Runnable task);
+
+    /** Runs a task once each event loop has looked at its connections again. */
+    void afterRound(Runnable task);
+}

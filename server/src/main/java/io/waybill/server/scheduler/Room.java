@@ -1,0 +1,121 @@
+package io.waybill.server.scheduler;
+
+import static io.waybill.server.scheduler.Time.MICRO;
+import static io.waybill.server.scheduler.Time.MILLI;
+
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Whether a request that started now would run promptly. That is read at the moment and not learnt, so a pause leaves nothing
+ * behind. Work that has started thus keeps its pace however much is offered, and work that waits for storage holds up nobody.
+ */
+final class Room {
+    /** Enough that no core idles between two looks at the lines, and few enough that each waits about a millisecond. */
+    private static final long RUNNABLE_PER_CORE = 8;
+
+    /** The work that reads may give an event loop between two looks at its connections, where nothing can pass them. */
+    private static final long ROUND = 2 * MILLI;
+
+    private static final long READ_ON_A_LOOP = 60 * MICRO;
+
+    private static final int LONGEST_REST_IN_SLICES = 50;
+
+    private static final long IDLE_AFTER = 50 * MILLI;
+
+    private static final long SLOW_START = 20 * MILLI;
+
+    private final Machine machine;
+    private final Runnable onRoom;
+    /** The requests that were chosen, and that the machine may not count yet. */
+    private final AtomicInteger starting = new AtomicInteger();
+
+    /** What the loops were given when they were last asked to go round, if they have since. */
+    private final AtomicLong done = new AtomicLong();
+
+    private final AtomicInteger threadsWithoutCore = new AtomicInteger();
+    /** Whether the last thread had to wait long for a core, as on a cold node. A few threads are then a long queue. */
+    private volatile boolean isSlow;
+
+    /** When a lengthy request last found the cores full. */
+    private volatile long restedAt;
+
+    private long given;
+    private long askedAt;
+    private final AtomicInteger lengthy = new AtomicInteger();
+
+    /** @param onRoom may be called on any thread */
+    Room(Machine machine, Runnable onRoom) {
+        this.machine = machine;
+        this.onRoom = onRoom;
+        restedAt = machine.nanoTime() - IDLE_AFTER;
+    }
+
+    boolean onCores() {
+        return machine.runnable() < RUNNABLE_PER_CORE * machine.cores() - starting.get()
+                && (!isSlow || starting.get() + threadsWithoutCore.get() < machine.cores());
+    }
+
+    /** Any thread may call this. */
+    void execute(Runnable task) {
+        long since = machine.nanoTime();
+        threadsWithoutCore.incrementAndGet();
+        machine.start(() -> {
+            threadsWithoutCore.decrementAndGet();
+            isSlow = machine.nanoTime() - since > SLOW_START;
+            task.run();
+        });
+    }
+
+    int cores() {
+        return machine.cores();
+    }
+
+    boolean hasIdleCore() {
+        return machine.runnable() < machine.cores() - starting.get() && machine.nanoTime() - restedAt >= IDLE_AFTER;
+    }
+
+    /** Changes are few beside a flood of reads, and loops that wait for a core go round too seldom to hold them to that. */
+    boolean onLoopsFor(Ticket ticket) {
+        return ticket.isChange || ticket.kind == Kind.BEGUN || given - done.get() < ROUND * machine.cores();
+    }
+
+    void take(Ticket ticket) {
+        starting.incrementAndGet();
+        giveLoops(ticket.isChange ? 0 : READ_ON_A_LOOP);
+    }
+
+    /** Any thread may call this. */
+    void started() {
+        starting.decrementAndGet();
+    }
+
+    void countLengthy(int change) {
+        lengthy.addAndGet(change);
+    }
+
+    /**
+     * For a request's thread, after a slice of its work. While threads wait, lengthy requests rest for so long that about one
+     * of them wants each core. So however many there are, another request waits for one slice, and not for a slice of each.
+     */
+    void giveWay(long slice, boolean isLengthy) {
+        boolean rests = isLengthy && machine.runnable() > machine.cores();
+        if (rests) {
+            restedAt = machine.nanoTime();
+        }
+        machine.giveWay(rests ? slice * Math.min(lengthy.get() / machine.cores(), LONGEST_REST_IN_SLICES) : 0);
+    }
+
+    /** The loops are asked when half of the room is gone, so that those which keep up never hold a request back. */
+    void giveLoops(long work) {
+        given += work;
+        if (done.get() == askedAt && given - askedAt >= ROUND * machine.cores() / 2) {
+            long asked = given;
+            askedAt = asked;
+            machine.afterRound(() -> {
+                done.set(asked);
+                onRoom.run();
+            });
+        }
+    }
+}
