@@ -54,6 +54,10 @@ public final class SplitBuilder {
             signs = 2 * signs + (value != null && value.getMostSignificantBits() < 0 ? 1 : 0);
             signs = 2 * signs + (value != null && value.getLeastSignificantBits() >= 0 ? 1 : 0);
         }
+        if (files++ == mostFiles) {
+            finishOpen();
+            files = 1;
+        }
         return bySigns.computeIfAbsent(signs, _ -> newBuilder.get());
     }
 
