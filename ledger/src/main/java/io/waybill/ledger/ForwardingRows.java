@@ -27,6 +27,11 @@ public class ForwardingRows implements Rows {
     }
 
     @Override
+    public byte @Nullable [] recentNote(byte[] key, long maxAgeMillis) {
+        return real.recentNote(key, maxAgeMillis);
+    }
+
+    @Override
     public long stamp(int family) {
         return real.stamp(family);
     }

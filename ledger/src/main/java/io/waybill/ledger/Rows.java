@@ -28,4 +28,9 @@ public interface Rows {
 
     /** The newest {@link Edit.Note} under a key, or null if there is none from the last 24 hours. */
     byte @Nullable [] note(byte[] key);
+
+    /** The same, for a caller that has no use for a note above some age. It need not search the whole day. */
+    default byte @Nullable [] recentNote(byte[] key, long maxAgeMillis) {
+        return note(key);
+    }
 }

@@ -69,5 +69,11 @@ public final class WatchedLedger extends ForwardingLedger {
             watcher.read(key);
             return rows.note(key);
         }
+
+        @Override
+        public byte @Nullable [] recentNote(byte[] key, long maxAgeMillis) {
+            watcher.read(key);
+            return rows.recentNote(key, maxAgeMillis);
+        }
     }
 }

@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param owed false once the client has landed all that it lost, and for a validating writer that is unproven
  */
 record ClaimNote(long atMillis, boolean owed, Duration need) {
-    static @Nullable ClaimNote read(Rows rows, Claimant claimant) {
-        byte[] note = rows.note(key(claimant));
+    static @Nullable ClaimNote read(Rows rows, Claimant claimant, Duration lifetime) {
+        byte[] note = rows.recentNote(key(claimant), lifetime.toMillis());
         if (note == null) {
             return null;
         }

@@ -77,7 +77,7 @@ final class Claims {
     @Nullable
     Claim newest(TableIdentifier table, String client) {
         Claimant claimant = new Claimant(table, client);
-        ClaimNote note = ClaimNote.read(ledger.rows(), claimant);
+        ClaimNote note = ClaimNote.read(ledger.rows(), claimant, LIFETIME);
         if (note != null && !hasLapsed(note.atMillis())) {
             // The move may have cost the writer a turn, so it need not show again that it retries.
             Claim noted = new Claim(

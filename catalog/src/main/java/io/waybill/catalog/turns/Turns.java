@@ -2,8 +2,6 @@ package io.waybill.catalog.turns;
 
 import static java.util.Objects.requireNonNullElse;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Comparators;
 import io.waybill.catalog.Platform;
 import io.waybill.catalog.Waits;
@@ -34,7 +32,6 @@ import org.apache.iceberg.catalog.TableIdentifier;
  */
 public final class Turns {
     private static final Duration SHORTEST = Duration.ofMillis(150);
-    private static final int MAX_LOADS_KEPT = 50_000;
 
     /** A transaction's next load must reach this node, which alone knows that it lost. */
     private static final Duration LONGEST_BACKOFF = Duration.ofSeconds(6);
@@ -50,8 +47,7 @@ public final class Turns {
     private final Claims claims;
     private final Revalidations revalidations = new Revalidations();
     /** When each client last loaded each table, unless it has committed there since. */
-    private final Cache<Claimant, Long> loadedAt =
-            CacheBuilder.newBuilder().maximumSize(MAX_LOADS_KEPT).build();
+    private final LoadTimes loadedAt = new LoadTimes();
 
     /** A commit's permission to go ahead. The next turn on its tables starts once it is closed. */
     public final class Pass implements AutoCloseable {
@@ -97,7 +93,7 @@ public final class Turns {
             leave();
             if (used || lost) {
                 tables.forEach(table ->
-                        loadedAt.invalidate(new Claimant(table, commit.writer().client())));
+                        loadedAt.remove(table, commit.writer().client()));
             }
             if (used) {
                 tables.forEach(table -> claims.answered(table, commit.writer()));
@@ -150,7 +146,7 @@ public final class Turns {
         if ((claim == null || claim.owed() == 0) && !host.equals(sender)) {
             Claims.Claim ofHost = claims.newest(table, host);
             if (ofHost != null && (ofHost.owed() > 0 || lines.isHeldBy(table, host))) {
-                loadedAt.invalidate(new Claimant(table, sender));
+                loadedAt.remove(table, sender);
                 client = host;
                 claim = ofHost;
             }
@@ -162,9 +158,9 @@ public final class Turns {
             }
             revalidations.loaded(table, claim.loss().writer(), platform.nanoTime());
         }
-        loadedAt.put(new Claimant(table, client), platform.nanoTime());
+        loadedAt.put(table, client, platform.nanoTime());
         if (!host.equals(client)) {
-            loadedAt.put(new Claimant(table, host), platform.nanoTime());
+            loadedAt.put(table, host, platform.nanoTime());
         }
     }
 
@@ -180,7 +176,7 @@ public final class Turns {
 
     private Optional<Long> firstLoad(List<TableIdentifier> tables, Writer writer) {
         return tables.stream()
-                .map(table -> loadedAt.getIfPresent(new Claimant(table, writer.client())))
+                .map(table -> loadedAt.get(table, writer.client()))
                 .filter(Objects::nonNull)
                 .min(Comparator.naturalOrder());
     }

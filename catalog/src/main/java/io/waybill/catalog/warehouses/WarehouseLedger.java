@@ -187,6 +187,11 @@ public final class WarehouseLedger extends ForwardingLedger {
         public byte @Nullable [] note(byte[] key) {
             return cluster.note(stored(id, key));
         }
+
+        @Override
+        public byte @Nullable [] recentNote(byte[] key, long maxAgeMillis) {
+            return cluster.recentNote(stored(id, key), maxAgeMillis);
+        }
     }
 
     /** A derivation in one warehouse, so that all warehouses share the node's memory of them. */

@@ -29,8 +29,9 @@ final class Notes {
                 new Packer().number(now % PERIOD).raw(value).pack());
     }
 
-    static byte @Nullable [] find(View view, byte[] key, long now) {
-        for (long period = now / PERIOD; period >= oldestPeriod(now); period--) {
+    static byte @Nullable [] find(View view, byte[] key, long now, long maxAge) {
+        long oldest = Math.max(oldestPeriod(now), (now - maxAge) / PERIOD);
+        for (long period = now / PERIOD; period >= oldest; period--) {
             byte[] stored = view.get(Space.NOTES, filed(period, key));
             if (stored != null) {
                 return liveValue(period, stored, now);

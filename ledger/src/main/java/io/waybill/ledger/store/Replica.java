@@ -229,7 +229,12 @@ public sealed class Replica permits Store {
 
         @Override
         public byte @Nullable [] note(byte[] key) {
-            return Notes.find(view, key, time.getAsLong());
+            return recentNote(key, Long.MAX_VALUE);
+        }
+
+        @Override
+        public byte @Nullable [] recentNote(byte[] key, long maxAgeMillis) {
+            return Notes.find(view, key, time.getAsLong(), maxAgeMillis);
         }
     }
 }

@@ -1,13 +1,11 @@
 package io.waybill.server.http;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.vertx.core.Context;
-import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.internal.ContextInternal;
 import io.waybill.catalog.Principal;
 import io.waybill.catalog.Reply;
 import io.waybill.ledger.UnavailableException;
@@ -20,6 +18,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,15 +31,16 @@ final class Exchange {
     /** Only changes to the catalog are large, and a secured cluster knows who sends those. */
     private static final int MAX_OTHER_BODY = 64 << 10;
 
+    private static final byte[] NO_BODY = {};
     private static final int LONGEST_AWAY_SECONDS = 8;
 
-    private final Context loop = Vertx.currentContext();
+    private final ContextInternal loop = ContextInternal.current();
     private final HttpServerRequest request;
     private final BufferLimiter.Share share;
     private final Gate gate;
     private final LoopLag lag;
     private final List<byte[]> body = new ArrayList<>(1);
-    private Buffer piece = Buffer.buffer(0);
+    private @Nullable Buffer piece;
     private long received;
 
     Exchange(HttpServerRequest request, BufferLimiter buffers, Gate gate, LoopLag lag) {
@@ -62,11 +62,11 @@ final class Exchange {
                     match.variables(),
                     Urls.parameters(request.query()),
                     request.headers(),
-                    new byte[0],
+                    NO_BODY,
                     request.remoteAddress().toString(),
                     Principal.ANONYMOUS,
                     new CompletableFuture<>());
-            CompletableFuture<Principal> caller = completedFuture(head).thenCompose(_ -> gate.admit(route, head));
+            CompletableFuture<Principal> caller = failing(() -> gate.admit(route, head));
             if (caller.state() == Future.State.SUCCESS) {
                 receive(route, head.by(caller.resultNow()));
                 return;
@@ -76,7 +76,7 @@ final class Exchange {
                 if (cause == null) {
                     orReject(() -> receive(route, head.by(principal)));
                 } else {
-                    reject(UnknownOutcome.inSendersTerms(route, head).apply(failure(route, cause)));
+                    reject(UnknownOutcome.inSendersTerms(route, head, failure(route, cause)));
                 }
                 request.resume();
             }));
@@ -107,10 +107,17 @@ final class Exchange {
         if (!share.grow(chunk.length())) {
             throw BufferLimiter.full();
         }
-        piece.appendBuffer(chunk);
+        // Most bodies are one chunk, which is ours to keep.
+        piece = piece == null ? chunk : piece.appendBuffer(chunk);
         if (piece.length() >= Content.PIECE_BYTES) {
+            endPiece();
+        }
+    }
+
+    private void endPiece() {
+        if (piece != null) {
             body.add(piece.getBytes());
-            piece = Buffer.buffer(0);
+            piece = null;
         }
     }
 
@@ -138,21 +145,35 @@ final class Exchange {
         // The handler holds the body until it returns, even if the client hangs up.
         request.exceptionHandler(null);
         request.response().closeHandler(_ -> head.abandoned().complete(null));
-        body.add(piece.getBytes());
-        piece = Buffer.buffer(0);
-        var _ = completedFuture(head)
-                .thenComposeAsync(_ -> answer(route, head.with(takeBody())), Threads.forSize(received))
-                .exceptionally(cause -> failure(route, cause))
-                .thenAccept(reply -> loop.runOnContext(_ -> new ReplyWriter(request, reply).send(share::release)));
+        endPiece();
+        Threads.forSize(received).execute(() -> answer(route, received == 0 ? head : head.with(takeBody())));
     }
 
-    private CompletableFuture<Reply> answer(Route route, Call call) {
-        boolean isRead = request.method().equals(HttpMethod.GET);
-        return completedFuture(call)
-                .thenCompose(route.handler())
-                .exceptionally(cause -> failure(route, cause))
-                .thenApply(reply -> share.admit(reply, isRead))
-                .thenApply(UnknownOutcome.inSendersTerms(route, call));
+    private void answer(Route route, Call call) {
+        var _ = failing(() -> route.handler().apply(call)).handle((answer, cause) -> {
+            Reply reply = finish(route, call, cause == null ? answer : failure(route, cause));
+            // This runs at once if the reply was made on the loop.
+            loop.emit(_ -> new ReplyWriter(request, reply).send(share::release));
+            return null;
+        });
+    }
+
+    private Reply finish(Route route, Call call, Reply answer) {
+        try {
+            Reply reply = share.admit(answer, request.method().equals(HttpMethod.GET));
+            return UnknownOutcome.inSendersTerms(route, call, reply);
+        } catch (RuntimeException e) {
+            return failure(route, e);
+        }
+    }
+
+    /** Makes a step that throws look like one that fails later. */
+    private static <T> CompletableFuture<T> failing(Supplier<CompletableFuture<T>> step) {
+        try {
+            return step.get();
+        } catch (RuntimeException | Error e) {
+            return CompletableFuture.failedFuture(e);
+        }
     }
 
     private byte[] takeBody() {
@@ -171,7 +192,7 @@ final class Exchange {
 
     private void forgetBody() {
         body.clear();
-        piece = Buffer.buffer(0);
+        piece = null;
         share.release();
     }
 

@@ -1,5 +1,6 @@
 package io.waybill.server.http;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
@@ -9,6 +10,7 @@ import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
 import io.vertx.core.internal.buffer.BufferInternal;
+import io.vertx.core.net.impl.ConnectionBase;
 import io.waybill.catalog.Reply;
 import io.waybill.tables.memory.Content;
 import java.io.IOException;
@@ -23,6 +25,9 @@ import java.util.zip.GZIPInputStream;
 final class ReplyWriter {
     static final int PIECE_BYTES = Content.PIECE_BYTES;
 
+    private static final CharSequence JSON = HttpHeaders.createOptimized("application/json");
+    private static final CharSequence GZIP = HttpHeaders.createOptimized("gzip");
+
     private final Context loop = Vertx.currentContext();
     private final HttpServerRequest request;
     private final HttpServerResponse response;
@@ -36,7 +41,7 @@ final class ReplyWriter {
         this.content = reply.content();
         this.inflates = reply.gzipped() && !acceptsGzip(request);
         if (content.length() > 0) {
-            response.putHeader(HttpHeaders.CONTENT_TYPE, "application/json");
+            response.putHeader(HttpHeaders.CONTENT_TYPE, JSON);
         }
         if (inflates) {
             response.setChunked(true);
@@ -44,7 +49,7 @@ final class ReplyWriter {
             response.putHeader(HttpHeaders.CONTENT_LENGTH, Long.toString(content.length()));
         }
         if (reply.gzipped() && !inflates) {
-            response.putHeader(HttpHeaders.CONTENT_ENCODING, "gzip");
+            response.putHeader(HttpHeaders.CONTENT_ENCODING, GZIP);
         }
         reply.headers().forEach(response::putHeader);
     }
@@ -52,7 +57,18 @@ final class ReplyWriter {
     /** @param afterwards runs when the reply has left or its connection has closed */
     void send(Runnable afterwards) {
         if (!inflates && content.length() <= 2 * PIECE_BYTES) {
-            response.end(wrap(content.bytes())).onComplete(_ -> afterwards.run());
+            // The socket needs the bytes off the heap, so they are joined there.
+            ByteBuf joined = ((ConnectionBase) request.connection())
+                    .channel()
+                    .alloc()
+                    .directBuffer((int) content.length());
+            for (byte[] piece : content.pieces()) {
+                joined.writeBytes(piece);
+            }
+            response.end(BufferInternal.buffer(joined)).onComplete(_ -> {
+                joined.release();
+                afterwards.run();
+            });
             return;
         }
         Threads.VIRTUAL.execute(() -> {

@@ -6,7 +6,6 @@ import com.google.common.primitives.Bytes;
 import io.waybill.catalog.Reply;
 import io.waybill.protocol.Headers;
 import io.waybill.protocol.Problem;
-import java.util.function.UnaryOperator;
 import org.apache.iceberg.rest.responses.ErrorResponseParser;
 
 /** Tells a commit's sender that it may have landed, by a status at which its library neither cleans up nor calls it failed. */
@@ -16,11 +15,11 @@ final class UnknownOutcome {
     private UnknownOutcome() {}
 
     /** @param call has no body if the gate turned it away */
-    static UnaryOperator<Reply> inSendersTerms(Route route, Call call) {
-        boolean isStandardCommit = route.method().equals("POST") && route.path().endsWith("/tables/{table}");
-        return isStandardCommit
-                ? reply -> reply.status() == Problem.UNAVAILABLE.status() && needs504(call) ? as504(reply) : reply
-                : UnaryOperator.identity();
+    static Reply inSendersTerms(Route route, Call call, Reply reply) {
+        boolean isUnknownCommit = reply.status() == Problem.UNAVAILABLE.status()
+                && route.method().equals("POST")
+                && route.path().endsWith("/tables/{table}");
+        return isUnknownCommit && needs504(call) ? as504(reply) : reply;
     }
 
     /** Iceberg's Java library resends at a 503. Others know only the statuses that the protocol calls unknown. */

@@ -3,7 +3,7 @@ package io.waybill.server.http;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.base.Splitter;
+import com.google.common.base.Ascii;
 import io.waybill.protocol.Problem;
 import java.net.URLDecoder;
 import java.nio.ByteBuffer;
@@ -20,9 +20,14 @@ public final class Urls {
     public static Map<String, String> parameters(@Nullable String encoded) {
         Map<String, String> parameters = new HashMap<>();
         if (encoded != null) {
-            for (String pair : Splitter.on('&').omitEmptyStrings().split(encoded)) {
-                String[] parts = pair.split("=", 2);
-                parameters.put(decode(parts[0], true), parts.length == 1 ? "" : decode(parts[1], true));
+            for (int start = 0, end; start < encoded.length(); start = end + 1) {
+                end = indexOrEnd(encoded, '&', start, encoded.length());
+                int equals = indexOrEnd(encoded, '=', start, end);
+                if (start < end) {
+                    parameters.put(
+                            decode(encoded.substring(start, equals), true),
+                            equals == end ? "" : decode(encoded.substring(equals + 1, end), true));
+                }
             }
         }
         return parameters;
@@ -30,6 +35,9 @@ public final class Urls {
 
     /** Each character of {@code encoded} is one byte from the wire, so UTF-8 that was sent unescaped works too. */
     public static String decode(String encoded, boolean plusIsSpace) {
+        if (isPlain(encoded)) {
+            return encoded;
+        }
         try {
             String bytes = URLDecoder.decode(plusIsSpace ? encoded : encoded.replace("+", "%2B"), ISO_8859_1);
             return UTF_8.newDecoder()
@@ -38,5 +46,20 @@ public final class Urls {
         } catch (IllegalArgumentException | CharacterCodingException e) {
             throw new Rejection(Problem.BAD_REQUEST, "The URL is not percent-encoded UTF-8");
         }
+    }
+
+    private static boolean isPlain(String encoded) {
+        for (int i = 0; i < encoded.length(); i++) {
+            char next = encoded.charAt(i);
+            if (next == '%' || next == '+' || next > Ascii.MAX) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    static int indexOrEnd(String text, char wanted, int from, int end) {
+        int index = text.indexOf(wanted, from, end);
+        return index < 0 ? end : index;
     }
 }

@@ -44,6 +44,11 @@ public interface Content {
         }
     }
 
+    /** The same in as many arrays as spare it a copy. */
+    default List<byte[]> pieces() {
+        return List.of(bytes());
+    }
+
     /** As {@link InputStream#readNBytes(int)}, which takes 16 KB for the shortest stream. */
     static byte[] readUpTo(InputStream in, int most) throws IOException {
         return readUpTo(in, most, in.available());
@@ -86,6 +91,11 @@ public interface Content {
 
             @Override
             public List<byte[]> chunks() {
+                return chunks;
+            }
+
+            @Override
+            public List<byte[]> pieces() {
                 return chunks;
             }
 
