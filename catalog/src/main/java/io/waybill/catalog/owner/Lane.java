@@ -51,6 +51,9 @@ final class Lane {
     /** How many steps have ever joined, also those that left at once. */
     private long joined;
 
+    /** It shares the committed version's history, and goes with that version. */
+    volatile Pipeline.@Nullable Rendered rendered;
+
     private volatile long weight = 1024;
 
     /** A step's part in this lane. A refusal leaves the table as it was, and has no edits. */
@@ -231,6 +234,7 @@ final class Lane {
         }
         Head known = committed.head();
         committed = committed.shed(ledger, known, this::reweigh);
+        rendered = null;
         reweigh();
         // The first link was built on a committed version. If another node has gone past that, the queue is doomed
         // anyway.
@@ -259,6 +263,7 @@ final class Lane {
             return;
         }
         committed = table;
+        rendered = null;
         reweigh();
     }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.waybill.catalog.Platform;
+import io.waybill.catalog.Reply;
 import io.waybill.catalog.Waits;
 import io.waybill.catalog.events.Event;
 import io.waybill.catalog.keys.Decision;
@@ -72,6 +73,8 @@ public final class Pipeline {
     private final Censuses censuses;
     private final LongAdder rebased = new LongAdder();
 
+    record Rendered(Object key, Reply reply) {}
+
     public Pipeline(
             Ledger ledger, Manifests manifests, Turns turns, Borrower borrower, Platform platform, long cacheBytes) {
         this.ledger = ledger;
@@ -102,6 +105,21 @@ public final class Pipeline {
     /** A committed version that is at least as new as this node's rows. */
     public @Nullable TableState committed(long tableId) {
         return lanes.of(tableId).committed();
+    }
+
+    /**
+     * Renders a version, unless the table's last reply did so in the same way.
+     *
+     * @param key tells the version, and all else that the reply depends on
+     */
+    public Reply rendered(long tableId, Object key, Supplier<Reply> render) {
+        Lane lane = lanes.of(tableId);
+        Rendered last = lane.rendered;
+        if (last == null || !last.key.equals(key)) {
+            last = new Rendered(key, render.get());
+            lane.rendered = last;
+        }
+        return last.reply;
     }
 
     public long rebasedCommits() {

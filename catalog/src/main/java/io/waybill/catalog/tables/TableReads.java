@@ -32,6 +32,7 @@ import io.waybill.ledger.Rows;
 import io.waybill.tables.Receipt;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.cleanup.ExpiredLists;
+import io.waybill.tables.commit.compat.Sender;
 import io.waybill.tables.files.Warehouse;
 import io.waybill.tables.gzip.ExtendedObject;
 import io.waybill.tables.gzip.Segment;
@@ -57,8 +58,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.catalog.TableIdentifierParser;
@@ -86,6 +85,16 @@ public final class TableReads {
     private final TableChecks checks;
     private final Tokens tokens;
     private final Shown shown;
+
+    /**
+     * All that a standard reply depends on. The tag names the version and its shown properties. No library that needs the
+     * {@link HeadTag} sends ETags, so those need not tell that apart.
+     */
+    private record Showing(String tag, boolean refsOnly, boolean withConfig, boolean withHeadTag) {
+        Showing(String tag, boolean refsOnly, boolean withConfig, Sender sender) {
+            this(tag, refsOnly, withConfig, sender.cleansUpByRefs());
+        }
+    }
 
     public TableReads(Ledger ledger, Pipeline pipeline, Turns turns, Warehouse warehouse, TableChecks checks) {
         this.ledger = ledger;
@@ -118,19 +127,13 @@ public final class TableReads {
                 return new Reply(304, Map.of("ETag", tag), new byte[0], false);
             }
             Reply reply = show(
-                    shownTo(request, table, properties),
-                    refsOnly,
-                    configField(managed && !request.flag(DEFINITION)),
-                    tag);
+                    table,
+                    properties,
+                    new Showing(tag, refsOnly, managed && !request.flag(DEFINITION), request.sender()));
             return request.flag(DEFINITION)
                     ? reply.with(DEFINITION, definitionOf(ledger.rows(), table.id(), table.head(), managed))
                     : reply;
         });
-    }
-
-    /** No library that needs the {@link HeadTag} sends ETags, so those need not tell the two apart. */
-    private TableState shownTo(Request request, TableState table, ShownProperties properties) {
-        return (request.sender().cleansUpByRefs() ? HeadTag.shownIn(table) : table).showing(properties);
     }
 
     /** Tells one definition of one table from all others. An append changes it only by a file in a new directory. */
@@ -401,7 +404,8 @@ public final class TableReads {
 
     private Reply show(Request commit, TableState table) {
         ShownProperties properties = shownAfter(commit, table);
-        return show(shownTo(commit, table, properties), false, "", tagOf(table, false, false, properties));
+        return show(
+                table, properties, new Showing(tagOf(table, false, false, properties), false, false, commit.sender()));
     }
 
     /** A table that has left is no longer the catalog's to steer. */
@@ -411,10 +415,13 @@ public final class TableReads {
                 : shown.toStock(table, Inherited.once(ledger.rows(), commit.namespace()), commit.sender());
     }
 
-    private static Reply show(TableState table, boolean refsOnly, String fields, String tag) {
-        List<Segment> metadata = refsOnly ? MetadataJson.refsOnly(table) : MetadataJson.standard(table);
-        return new Reply(
-                200, Map.of("ETag", tag), MetadataJson.gzipInside(fields + locationField(table), metadata), true);
+    private Reply show(TableState stored, ShownProperties properties, Showing how) {
+        return pipeline.rendered(stored.id(), how, () -> {
+            TableState table = (how.withHeadTag ? HeadTag.shownIn(stored) : stored).showing(properties);
+            List<Segment> metadata = how.refsOnly ? MetadataJson.refsOnly(table) : MetadataJson.standard(table);
+            String fields = configField(how.withConfig) + locationField(table);
+            return new Reply(200, Map.of("ETag", how.tag), MetadataJson.gzipInside(fields, metadata), true);
+        });
     }
 
     private static Reply reply(String fields, List<Segment> metadata) {
@@ -441,10 +448,16 @@ public final class TableReads {
     }
 
     private static String sizesField(TableState table) {
-        return Stream.of(ListKind.values())
-                .map(kind -> "\"" + kind.field() + "\":" + table.list(kind).size())
-                .collect(Collectors.joining(
-                        ",", "\"sizes\":{\"schemas\":" + table.definition().schemaCount() + ",", "},"));
+        StringBuilder out = new StringBuilder(96)
+                .append("\"sizes\":{\"schemas\":")
+                .append(table.definition().schemaCount());
+        for (ListKind kind : ListKind.values()) {
+            out.append(",\"")
+                    .append(kind.field())
+                    .append("\":")
+                    .append(table.list(kind).size());
+        }
+        return out.append("},").toString();
     }
 
     private WindowRule.Finder windows(TableIdentifier name) {

@@ -92,8 +92,7 @@ public final class Turns {
         public void close() {
             leave();
             if (used || lost) {
-                tables.forEach(table ->
-                        loadedAt.remove(table, commit.writer().client()));
+                tables.forEach(table -> loadedAt.remove(table, commit.writer().client()));
             }
             if (used) {
                 tables.forEach(table -> claims.answered(table, commit.writer()));

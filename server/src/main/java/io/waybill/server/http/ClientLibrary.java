@@ -25,6 +25,8 @@ public final class ClientLibrary {
             return stated;
         } else if (agent.startsWith(PYTHON)) { // Before 0.11 its other header has only the protocol's version.
             return agent;
+        } else if (!agent.contains("iceberg")) {
+            return stated;
         }
         Matcher product = LAST_PRODUCT.matcher(agent);
         if (!product.matches()) {

@@ -1,6 +1,5 @@
 package io.waybill.server.http;
 
-
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;

@@ -58,10 +58,8 @@ final class ReplyWriter {
     void send(Runnable afterwards) {
         if (!inflates && content.length() <= 2 * PIECE_BYTES) {
             // The socket needs the bytes off the heap, so they are joined there.
-            ByteBuf joined = ((ConnectionBase) request.connection())
-                    .channel()
-                    .alloc()
-                    .directBuffer((int) content.length());
+            ByteBuf joined =
+                    ((ConnectionBase) request.connection()).channel().alloc().directBuffer((int) content.length());
             for (byte[] piece : content.pieces()) {
                 joined.writeBytes(piece);
             }

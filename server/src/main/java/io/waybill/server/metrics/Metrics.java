@@ -47,6 +47,9 @@ public final class Metrics implements AutoCloseable {
             .mapToObj(Duration::ofMillis)
             .toArray(Duration[]::new);
 
+    private static final Map<Stage, String> STAGE_LABELS =
+            Maps.immutableEnumMap(Maps.toMap(EnumSet.allOf(Stage.class), Metrics::label));
+
     private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     private final Map<Kind, Timer> requests = new ConcurrentHashMap<>();
     private final Timer waits = timer(
@@ -135,8 +138,10 @@ public final class Metrics implements AutoCloseable {
 
     /** Wraps this node's catalog. A table's owner sees all of a writer's attempts, whichever nodes they came through. */
     public Function<Request, Reply> atOwner(Function<Request, Reply> untimed) {
-        Function<Request, Reply> catalog =
-                request -> withStages(costs.charge(request.operation(), () -> untimed.apply(request)));
+        Function<Request, Reply> catalog = request -> {
+            Reply reply = costs.charge(request.operation(), () -> untimed.apply(request));
+            return request.operation().mutates() ? withStages(reply) : reply;
+        };
         return request -> {
             if (request.relayed() || !Outcome.COMMITS.contains(request.operation())) {
                 return catalog.apply(request);
@@ -201,7 +206,7 @@ public final class Metrics implements AutoCloseable {
         StringJoiner header = new StringJoiner(", ");
         nanos.forEach((stage, took) -> {
             requireNonNull(stages.get(stage)).record(took, NANOSECONDS);
-            header.add(label(stage) + ";dur=" + took / 1_000_000 + "." + took / 100_000 % 10);
+            header.add(STAGE_LABELS.get(stage) + ";dur=" + took / 1_000_000 + "." + took / 100_000 % 10);
         });
         return reply.with(SERVER_TIMING, header);
     }

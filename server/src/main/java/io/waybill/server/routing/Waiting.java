@@ -1,9 +1,10 @@
 package io.waybill.server.routing;
 
 import java.time.Duration;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.iceberg.catalog.TableIdentifier;
@@ -11,7 +12,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Replies that have not come yet. They have no timeout, since a request may rightly wait long for its turn. */
 final class Waiting {
-    private final Set<Entry> entries = ConcurrentHashMap.newKeySet();
+    /** By a number, since hashing a new object by its identity is a call into the JVM. */
+    private final Map<Long, Entry> entries = new ConcurrentHashMap<>();
+
+    private final AtomicLong numbers = new AtomicLong();
 
     private record Entry(
             CompletableFuture<?> reply,
@@ -29,9 +33,9 @@ final class Waiting {
 
     /** @param followed the table that the request should follow to another owner, if any */
     <T> CompletableFuture<T> add(CompletableFuture<T> reply, @Nullable TableIdentifier followed) {
-        Entry entry = new Entry(reply, System.nanoTime(), followed);
-        entries.add(entry);
-        var _ = reply.whenComplete((_, _) -> entries.remove(entry));
+        Long number = numbers.incrementAndGet();
+        entries.put(number, new Entry(reply, System.nanoTime(), followed));
+        var _ = reply.whenComplete((_, _) -> entries.remove(number));
         return reply;
     }
 
@@ -46,11 +50,11 @@ final class Waiting {
     }
 
     void cancelAll() {
-        entries.forEach(entry -> entry.reply().cancel(false));
+        entries.values().forEach(entry -> entry.reply().cancel(false));
     }
 
     private Stream<Entry> olderThan(Duration age) {
         long now = System.nanoTime();
-        return entries.stream().filter(entry -> now - entry.sinceNanos() >= age.toNanos());
+        return entries.values().stream().filter(entry -> now - entry.sinceNanos() >= age.toNanos());
     }
 }

@@ -72,6 +72,11 @@ public final class MetadataJson {
 
     /** The snapshots that refs point to, as a JSON array. */
     public static String namedSnapshots(TableState table) {
+        Entry last = table.list(ListKind.SNAPSHOTS).lastAtHand();
+        SnapshotRef main = table.refs().get(SnapshotRef.MAIN_BRANCH);
+        if (last != null && main != null && table.refs().size() == 1 && main.snapshotId() == last.snapshotId()) {
+            return "[" + new String(last.json(), UTF_8) + "]";
+        }
         return named(table).stream()
                 .map(entry -> new String(entry.json(), UTF_8))
                 .collect(Collectors.joining(",", "[", "]"));
