@@ -134,7 +134,7 @@ groups:
         for: 1h
         labels: {severity: warning}
         annotations:
-          summary: "A table has 1,000 times the threshold for {{ $labels.finding }}. Run the compaction job, or give it a larger budget."
+          summary: "A table has 1,000 times the threshold for {{ $labels.finding }}. See what waybill upkeep status says of it, or run the compaction job."
 
       - alert: WaybillFilesStranded
         expr: max by (job) (waybill_health_tables{finding="stranded-files"} and ignoring (finding) waybill_ready == 1) > 0

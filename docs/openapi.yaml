@@ -341,6 +341,27 @@ paths:
     parameters:
       - $ref: '#/components/parameters/Namespace'
       - $ref: '#/components/parameters/Table'
+    get:
+      operationId: showErasure
+      summary: How far the table's last erasure has got
+      responses:
+        '200':
+          description: Its stage. It has a time or an obstacle until it is over.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [stage]
+                properties:
+                  stage: { type: string, enum: [none, rewriting, expiring, deleting, gone] }
+                  asked-at-ms: { type: integer, format: int64 }
+                  rewritten-at-ms: { type: integer, format: int64 }
+                  due-at-ms: { type: integer, format: int64, description: 'When the last file is gone, unless a backup or a sink holds it.' }
+                  obstacle: { type: string }
+                  managed-since-ms: { type: integer, format: int64, description: The files of snapshots that expired earlier are not covered. }
+                  deletes-orphans: { type: boolean, description: Whether the files of failed writes are deleted too. }
+        '404': { $ref: '#/components/responses/Refused' }
+        5XX: { $ref: '#/components/responses/Unknown' }
     post:
       operationId: eraseRows
       summary: Have upkeep rewrite every file that holds a row which has been deleted by now
@@ -368,18 +389,19 @@ paths:
               properties:
                 worker: { type: string, minLength: 1, maxLength: 200 }
                 progress: { type: string }
-                turn: { type: object, description: Says that it could commit at once., properties: { moves-settled: { type: boolean } } }
+                turn: { type: object, description: Says that it could commit at once., properties: { moves-settled: { type: boolean }, insists: { type: boolean } } }
       responses:
         '200':
-          description: Only `held` is given if another worker has the table, or it does not ask for upkeep.
+          description: Only `enabled` is given if the table does not ask for upkeep.
           content:
             application/json:
               schema:
                 type: object
                 properties:
-                  held: { type: boolean }
-                  waits-for: { type: string, enum: [none, pause, statement, spacing], description: 'With `none`, a worker that asked has its turn.' }
+                  enabled: { type: boolean }
+                  waits-for: { type: string, enum: [none, worker, pause, statement, spacing], description: 'With `worker`, another has the lease. With `none`, a worker that asked has its turn.' }
                   spacing-ms: { type: integer, format: int64, description: The least time until the next turn. }
+                  pause-ms: { type: integer, format: int64, description: The time until the last pause lapses. }
                   may-move-settled: { type: boolean, description: Whether a round may take files that have been compacted before. }
                   erase-through: { type: integer, format: int64, description: The sequence number of an erasure that waits for upkeep. }
         '404': { $ref: '#/components/responses/Refused' }

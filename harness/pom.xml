@@ -38,6 +38,12 @@
       <type>test-jar</type>
       <scope>test</scope>
     </dependency>
+    <!-- To write files as other systems do. -->
+    <dependency>
+      <groupId>org.apache.parquet</groupId>
+      <artifactId>parquet-hadoop</artifactId>
+      <version>1.17.1</version>
+    </dependency>
     <!-- TestQueueTest runs the queue, whichever way it was started itself. -->
     <dependency>
       <groupId>org.junit.platform</groupId>

@@ -53,6 +53,19 @@ proxy:
   resources:
     requests: {cpu: 1, memory: 1Gi}
 
+# `waybill upkeep`, which compacts the tables that ask for it.
+upkeep:
+  replicas: 1
+  # A Secret whose key `credential` is NAME:SECRET of a principal with `write` on those tables. Without one it acts as admin.
+  credentialSecret: ""
+  # For storage, unless the catalog vends keys: Secrets with variables such as AWS_ACCESS_KEY_ID, or a workload identity.
+  environmentSecrets: []
+  serviceAccountAnnotations: {}
+  # The heap is 70% of the memory limit. It takes a thread for each GiB of heap.
+  resources:
+    requests: {cpu: 250m, memory: 1Gi}
+    limits: {memory: 6Gi}
+
 # Each node's disk, for its ledger, audit log and backups. It must honour fsync.
 volume:
   size: 100Gi

@@ -28,6 +28,15 @@ app.kubernetes.io/component: node
 app.kubernetes.io/component: proxy
 {{- end -}}
 
+{{- define "waybill.upkeepSelector" -}}
+{{ include "waybill.labels" . }}
+app.kubernetes.io/component: upkeep
+{{- end -}}
+
+{{- define "waybill.image" -}}
+{{ printf "%s:%s" (required "Set image.repository" .Values.image.repository) (.Values.image.tag | default .Chart.AppVersion) | quote }}
+{{- end -}}
+
 {{- define "waybill.metadata" -}}
 namespace: {{ .Release.Namespace | quote }}
 labels: {{- include "waybill.labels" . | nindent 2 }}

@@ -55,7 +55,7 @@ volumes:
 {{/* What their containers share. It ends in the list of variables. */}}
 {{- define "waybill.container" -}}
 name: waybill
-image: {{ printf "%s:%s" (required "Set image.repository" .Values.image.repository) (.Values.image.tag | default .Chart.AppVersion) | quote }}
+image: {{ include "waybill.image" . }}
 resources: {{ toJson .Values.resources }}
 {{ include "waybill.confinement" . }}
 workingDir: /var/lib/waybill

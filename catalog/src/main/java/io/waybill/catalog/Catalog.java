@@ -215,9 +215,11 @@ public final class Catalog {
             if (request.operation() == Operation.BORROW) {
                 return lender.lend(request);
             }
-            Reply reply = table == null || table.equals(Ownership.TRANSACTIONS)
+            Reply reply = table == null
+                            || table.equals(Ownership.TRANSACTIONS)
+                            || request.operation().isOfUpkeep()
                     ? serve(request)
-                    : lender.serve(table, request, () -> serve(request));
+                    : leases.watch(table, request, () -> lender.serve(table, request, () -> serve(request)));
             return request.relayed() ? reply : Irrevocable.onceArchived(reply, ledger);
         } catch (Refusal refusal) {
             Reply reply = Replies.refusal(refusal);
@@ -308,9 +310,6 @@ public final class Catalog {
     }
 
     private Reply read(Request request) {
-        if (request.operation() == Operation.LOAD_TABLE || request.operation() == Operation.LOAD_CHANGES) {
-            leases.beforeLoad(request);
-        }
         return switch (request.operation()) {
             case LOAD_TABLE -> reads.load(request);
             case LOAD_CHANGES -> reads.changes(request);
@@ -328,6 +327,7 @@ public final class Catalog {
             case PAUSE_UPKEEP ->
                 upkeep.pause(request, Body.parse(request.body()).require());
             case ERASE_ROWS -> upkeep.erase(request);
+            case SHOW_ERASURE -> janitor.erasures().of(request);
             case LIST_TABLES -> synced(rows -> Listing.of(rows, request, Names.Kind.TABLE));
             case LIST_VIEWS -> synced(rows -> Listing.of(rows, request, Names.Kind.VIEW));
             case LOAD_VIEW -> synced(rows -> Views.load(rows, request.table()));
@@ -380,9 +380,6 @@ public final class Catalog {
                 (ticket, refusal) -> refuse(
                         request, body, ticket, Drills.bar(request.operation(), ledger) ? Drills.refusal() : refusal));
         Reply reply = Replies.of(request, body.json(), decision, reads, tableId -> mayRead(request, body, tableId));
-        if (reply.status() < 300 && addsSnapshot && !decision.replayed()) {
-            leases.afterCommit(request, body.require());
-        }
         if (reply.status() < 300
                 && (Irrevocable.releasesFiles(request, body.json())
                         || Irrevocable.isDatedAhead(request.caller(), snapshotMillis, ledger.now()))) {

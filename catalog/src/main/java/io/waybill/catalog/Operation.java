@@ -41,12 +41,18 @@ public enum Operation {
     RELEASE_UPKEEP(false),
     PAUSE_UPKEEP(false),
     ERASE_ROWS(false),
+    SHOW_ERASURE(false),
     SHOW_COLLECTION(false);
 
     private final boolean mutates;
 
     Operation(boolean mutates) {
         this.mutates = mutates;
+    }
+
+    /** Whether it concerns what a table's owner remembers of its upkeep, which stays there while the table is lent. */
+    boolean isOfUpkeep() {
+        return this == SHOW_UPKEEP || this == LEASE_UPKEEP || this == RELEASE_UPKEEP || this == PAUSE_UPKEEP;
     }
 
     /** Whether it is decided under an idempotency key. */

@@ -37,6 +37,7 @@ final class RemoteTable {
     volatile FileIO io;
 
     final BuiltRequests requests;
+    final StatementPauses pauses = new StatementPauses(this);
 
     private final FileIO usualIo;
     private final UnaryOperator<FileIO> withoutDeletion;

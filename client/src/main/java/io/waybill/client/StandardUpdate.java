@@ -106,6 +106,10 @@ final class StandardUpdate implements Intercepted.Interceptor {
         } finally {
             byOwner.endTry();
             view.done();
+            Long scanned = view.fromSnapshotId();
+            if (scanned != null) {
+                table.pauses.end(scanned);
+            }
         }
     }
 

@@ -19,26 +19,30 @@ public final class TableUpkeep {
     private final TableIdentifier table;
     private final String path;
 
-    /** What keeps the holder of a lease from committing. */
+    /** What keeps a worker from committing. */
     public enum Wait {
         NONE,
+        /** Another has the lease. */
+        WORKER,
         PAUSE,
         STATEMENT,
         SPACING
     }
 
-    /** What the holder of a lease could commit at once. */
-    public enum Ready {
-        NOTHING,
-        FRESH_FILES,
-        SETTLED_FILES
-    }
+    /**
+     * That a worker could commit at once.
+     *
+     * @param movesSettled whether it has rewritten files that had been compacted before
+     * @param insists whether other commits keep overtaking its own, and are to wait for it
+     */
+    public record Ready(boolean movesSettled, boolean insists) {}
 
     /**
      * @param spacing how long it is at least until the holder's turn
+     * @param pause how long it is until the last pause lapses
      * @param eraseThrough the sequence number by which deleted rows are to leave storage, or -1
      */
-    public record Lease(Wait waitsFor, Duration spacing, boolean mayMoveSettled, long eraseThrough) {}
+    public record Lease(Wait waitsFor, Duration spacing, Duration pause, boolean mayMoveSettled, long eraseThrough) {}
 
     /** That a snapshot has no file with a row that was deleted by a sequence number. */
     public record Erased(long through, long snapshotId) {}
@@ -64,19 +68,20 @@ public final class TableUpkeep {
     /**
      * Takes or renews the lease. A worker that is ready has its turn if the lease waits for nothing.
      *
-     * @return null if another worker has it, or the table does not ask for upkeep
+     * @return null if the table does not ask for upkeep
      */
-    public @Nullable Lease lease(String worker, String progress, Ready ready) {
+    public @Nullable Lease lease(String worker, String progress, @Nullable Ready ready) {
         ObjectNode body = object().put("worker", worker).put("progress", progress);
-        if (ready != Ready.NOTHING) {
-            body.putObject("turn").put("moves-settled", ready == Ready.SETTLED_FILES);
+        if (ready != null) {
+            body.putObject("turn").put("moves-settled", ready.movesSettled).put("insists", ready.insists);
         }
         JsonNode answer = post("lease", body).json();
-        return !answer.path("held").asBoolean()
+        return !answer.path("enabled").asBoolean()
                 ? null
                 : new Lease(
                         Wait.valueOf(answer.required("waits-for").asText().toUpperCase(Locale.ROOT)),
                         Duration.ofMillis(answer.required("spacing-ms").asLong()),
+                        Duration.ofMillis(answer.required("pause-ms").asLong()),
                         answer.required("may-move-settled").asBoolean(),
                         answer.path("erase-through").asLong(-1));
     }

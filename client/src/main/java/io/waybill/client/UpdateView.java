@@ -69,6 +69,11 @@ final class UpdateView implements View {
         }
     }
 
+    /** The snapshot from which the update is validated, if it has named one. */
+    synchronized @Nullable Long fromSnapshotId() {
+        return fromSnapshotId;
+    }
+
     /** Tells of the snapshot that the update is about to build on, at each refresh. */
     synchronized void onHead(LongConsumer listener) {
         onHead = listener;

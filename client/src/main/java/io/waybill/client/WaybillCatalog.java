@@ -103,7 +103,12 @@ public final class WaybillCatalog extends RESTCatalog {
 
     /** The tables in or below a namespace that ask for upkeep and have work for it, worst first. */
     public List<TableIdentifier> tablesDueForUpkeep(Namespace namespace) {
-        return Ranking.read(wiring.sender(), "upkeep=due", namespace);
+        return Ranking.read(wiring.sender(), Ranking.DUE, namespace);
+    }
+
+    /** The warehouses of the cluster that have such tables, among those in which the caller has a grant. */
+    public List<String> warehousesDueForUpkeep(Namespace namespace) {
+        return Ranking.warehousesDue(wiring.sender(), namespace);
     }
 
     /** For pausing a table's upkeep, or doing it. It sends nothing yet. */

@@ -66,7 +66,7 @@ public final class WaybillTable extends BaseTable {
 
     private WaybillTable(
             RemoteTable remote, @Nullable Commit given, String name, MetricsReporter reporter, boolean failsAtExpired) {
-        super(Operations.direct(remote, given, new View.Whole(remote)), name, reporter);
+        super(Operations.direct(remote, given, new View.Whole(remote)), name, remote.pauses.watching(reporter));
         this.remote = remote;
         this.given = given;
         this.failsAtExpired = failsAtExpired;

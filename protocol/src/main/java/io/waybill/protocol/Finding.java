@@ -5,26 +5,26 @@ import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 
-/** What the catalog can find wrong with a table. The compaction job counts by the same rules, so that its work ends a finding. */
+/** What the catalog can find wrong with a table. Upkeep and the compaction job count by the same rules, so that their work ends a finding. */
 public enum Finding {
     METADATA_LIMIT(
             "Set waybill.profile=streaming, or only waybill.history.window=200, or waybill.managed=true and a shorter history.expire.max-snapshot-age-ms"),
-    SMALL_FILES("Run the compaction job"),
-    DELETE_FILES("Run the compaction job"),
-    MANIFESTS("Run the compaction job"),
+    SMALL_FILES("Run the compaction job, or set waybill.upkeep=true and run upkeep"),
+    DELETE_FILES(SMALL_FILES.remedy),
+    MANIFESTS(SMALL_FILES.remedy),
     HISTORY(METADATA_LIMIT.remedy),
     STRANDED_FILES("Set waybill.managed=true"),
     MERGE_SEEN("Set the withdrawn waybill.rebase.no-merges to false, or to true if nobody runs a MERGE any more"),
     OUTSIDE_WAREHOUSE(
             "Add the location to the nodes' warehouse setting, or register a copy with other paths in the table's place"),
-    UNKNOWN("Run the compaction job, which counts the files itself");
+    UNKNOWN(SMALL_FILES.remedy + ". Both count the files themselves");
 
     public static final Set<Finding> CURED_BY_COMPACTION = Set.of(SMALL_FILES, DELETE_FILES, MANIFESTS, UNKNOWN);
 
-    /** A table property: the {@link #surplusFiles} that the compaction job could not merge, as in many small partitions. */
+    /** A table property: the {@link #surplusFiles} that compaction could not merge, as in many small partitions. */
     public static final String SMALL_FILES_LEFT = "waybill.compaction.small-files-left";
 
-    /** A table property: the delete files that the compaction job found not worth applying. */
+    /** A table property: the delete files that compaction found not worth applying. */
     public static final String DELETE_FILES_LEFT = "waybill.compaction.delete-files-left";
 
     /** So many surplus data files, or delete files, are a finding. */

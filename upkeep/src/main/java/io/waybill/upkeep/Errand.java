@@ -2,12 +2,11 @@ package io.waybill.upkeep;
 
 import com.google.common.collect.Comparators;
 import io.waybill.client.TableUpkeep;
-import io.waybill.client.TableUpkeep.Ready;
 import io.waybill.client.WaybillCatalog;
 import io.waybill.upkeep.Visit.Outcome;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.exceptions.NoSuchTableException;
@@ -20,7 +19,7 @@ final class Errand {
     private final WaybillCatalog catalog;
     private final TableIdentifier name;
     private final Consumer<String> report;
-    private final Map<String, String> spurned = new HashMap<>();
+    private final Map<String, String> spurned = new ConcurrentHashMap<>();
     private Duration preparation = Duration.ofSeconds(10);
     private Duration rest = SHORTEST_REST;
 
@@ -48,11 +47,12 @@ final class Errand {
         return hasFailed;
     }
 
-    void run(String worker, Resources resources) throws InterruptedException {
+    /** @param longestPause it begins no round on a table that is paused for longer */
+    void run(String worker, Resources resources, Duration longestPause) throws InterruptedException {
         isFinished = true;
         Duration pause = rest;
         try {
-            pause = visit(worker, resources);
+            pause = visit(worker, resources, longestPause);
         } catch (NoSuchTableException _) {
             report.accept("gone");
         } catch (RuntimeException e) {
@@ -65,16 +65,17 @@ final class Errand {
     }
 
     /** Returns how long the table is to be left. */
-    private Duration visit(String worker, Resources resources) throws InterruptedException {
+    private Duration visit(String worker, Resources resources, Duration longestPause) throws InterruptedException {
         TableUpkeep table = catalog.upkeep(name);
-        TableUpkeep.Lease terms = table.lease(worker, "planning", Ready.NOTHING);
-        if (terms == null) {
+        TableUpkeep.Lease terms = table.lease(worker, "planning", null);
+        if (terms == null || terms.waitsFor() == TableUpkeep.Wait.WORKER) {
             return SHORTEST_REST;
         }
         Duration early = terms.spacing().minus(preparation);
-        if (early.isPositive() || terms.waitsFor() == TableUpkeep.Wait.PAUSE) {
+        boolean isPaused = terms.pause().compareTo(longestPause) > 0;
+        if (early.isPositive() || isPaused) {
             table.release(worker, null);
-            isFinished = terms.waitsFor() == TableUpkeep.Wait.PAUSE;
+            isFinished = isPaused;
             return early.isPositive() ? Comparators.min(early, SHORTEST_REST.multipliedBy(3)) : SHORTEST_REST;
         }
         HeldLease lease = new HeldLease(table, worker, report);

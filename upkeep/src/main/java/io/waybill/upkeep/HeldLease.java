@@ -22,8 +22,12 @@ final class HeldLease {
 
     private static final Duration IDLE = Duration.ofSeconds(1);
 
-    /** A visit holds memory while it waits. Waybill's client pauses for 15 minutes at most. */
-    private static final Duration LONGEST_WAIT = Duration.ofMinutes(20);
+    enum Turn {
+        BEGUN,
+        NOT_YET,
+        /** The table no longer asks for upkeep. */
+        NEVER
+    }
 
     private final TableUpkeep table;
     private final String worker;
@@ -41,27 +45,26 @@ final class HeldLease {
         progress = text;
     }
 
-    /** Returns null once the worker may commit, or else why it has given up. */
-    @Nullable
-    String awaitTurn(Ready ready) throws InterruptedException {
-        Instant limit = Instant.now().plus(LONGEST_WAIT);
+    Turn awaitTurn(Ready ready, Duration longest) throws InterruptedException {
+        Instant limit = Instant.now().plus(longest);
         while (Instant.now().isBefore(limit)) {
             Lease lease = table.lease(worker, progress, ready);
             if (lease == null) {
-                return "another worker has the table, or it no longer asks for upkeep";
+                return Turn.NEVER;
             }
             progress = switch (lease.waitsFor()) {
                 case NONE -> "committing";
+                case WORKER -> "waiting for another worker";
                 case PAUSE -> "waiting for a pause to end";
                 case STATEMENT -> "waiting for a statement that may be running";
                 case SPACING -> "waiting, since the table is in use";
             };
             if (lease.waitsFor() == Wait.NONE) {
-                return null;
+                return Turn.BEGUN;
             }
             Thread.sleep(lease.waitsFor() == Wait.SPACING && lease.spacing().compareTo(IDLE) > 0 ? IDLE : EAGER);
         }
-        return "it was still " + progress + " after " + LONGEST_WAIT.toMinutes() + " minutes";
+        return Turn.NOT_YET;
     }
 
     synchronized void release(TableUpkeep.@Nullable Run run) {
@@ -86,7 +89,7 @@ final class HeldLease {
         synchronized (this) {
             try {
                 if (!isReleased) {
-                    var _ = table.lease(worker, progress, Ready.NOTHING);
+                    var _ = table.lease(worker, progress, null);
                 }
             } catch (RuntimeException e) {
                 LOG.debug("A lease was not renewed. The visit learns of that when it asks for its turn", e);

@@ -52,11 +52,14 @@ final class Swap {
 
     private final List<Rewritten> lost = new ArrayList<>();
 
-    /** @param table freshly loaded */
-    Swap(Table table, Snapshot head, Snapshot read, List<Rewritten> groups) throws IOException {
+    /**
+     * @param table freshly loaded
+     * @param readSequence that of the newest snapshot from which a group was read
+     */
+    Swap(Table table, Snapshot head, long readSequence, List<Rewritten> groups) throws IOException {
         this.table = table;
         this.head = head;
-        this.readSequence = read.sequenceNumber();
+        this.readSequence = readSequence;
         this.groups = groups;
         this.unneeded = Survey.deleteFiles(table, head);
         Set<String> inputs = new HashSet<>();
@@ -151,14 +154,14 @@ final class Swap {
         return now != null && !positionDeletes(now).equals(positionDeletes(input.task()));
     }
 
-    /** Whether the head has the file as it was read, and every row that was left out is still deleted. */
+    /** Whether the head has the file as it was read, every row that was left out is still deleted, and no other equality delete would miss the output. */
     private boolean isIntact(Rewritten.Input input, Map<FileScanTask, Roaring64NavigableMap> positions) {
         DataFile read = input.task().file();
         FileScanTask now = live.get(read.location());
         return now != null
                 && sequenceOf(now.file()) == sequenceOf(read)
                 && Objects.equals(now.file().firstRowId(), read.firstRowId())
-                && appliedKeys(now).equals(appliedKeys(input.task()))
+                && keysThrough(readSequence, now).equals(keysThrough(Long.MAX_VALUE, input.task()))
                 && includes(positions.get(now), input.byPosition());
     }
 
@@ -171,10 +174,9 @@ final class Swap {
                 task.deletes().stream().filter(it -> !Deletes.isByEquality(it)).toList());
     }
 
-    /** The equality deletes that will not reach the output. */
-    private DeleteFileSet appliedKeys(FileScanTask task) {
+    private static DeleteFileSet keysThrough(long sequence, FileScanTask task) {
         return DeleteFileSet.of(task.deletes().stream()
-                .filter(it -> Deletes.isByEquality(it) && sequenceOf(it) <= readSequence)
+                .filter(it -> Deletes.isByEquality(it) && sequenceOf(it) <= sequence)
                 .toList());
     }
 }

@@ -69,9 +69,15 @@ final class Texts {
         return group.getFields().stream()
                 .<Type>map(field -> !field.isPrimitive()
                         ? field.asGroupType().withNewFields(asBinary(field.asGroupType()))
-                        : LogicalTypeAnnotation.stringType().equals(field.getLogicalTypeAnnotation())
+                        : isText(field.getLogicalTypeAnnotation())
                                 ? field.asPrimitiveType().withLogicalTypeAnnotation(null)
                                 : field)
                 .toList();
+    }
+
+    private static boolean isText(@Nullable LogicalTypeAnnotation annotation) {
+        return annotation instanceof LogicalTypeAnnotation.StringLogicalTypeAnnotation
+                || annotation instanceof LogicalTypeAnnotation.EnumLogicalTypeAnnotation
+                || annotation instanceof LogicalTypeAnnotation.JsonLogicalTypeAnnotation;
     }
 }

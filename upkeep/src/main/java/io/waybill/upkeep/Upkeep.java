@@ -6,20 +6,15 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.apache.iceberg.CatalogProperties;
 import org.apache.iceberg.catalog.Namespace;
-import org.apache.iceberg.catalog.TableIdentifier;
 
 /**
  * Compacts the tables that ask for upkeep, whenever the catalog finds that they need it. It keeps no state, and each of its
@@ -35,41 +30,33 @@ public final class Upkeep implements AutoCloseable {
     /** A ranking reads a row of every table, so a large catalog is asked seldom. */
     private static final int PAUSE_PER_RANKING = 100;
 
+    /** That of a statement in Waybill's client. A round that is ready can commit between two such, however short the gap. */
+    private static final Duration LONGEST_PAUSE = Duration.ofMinutes(15);
+
     private static final Duration TICK = Duration.ofMillis(500);
 
     /**
-     * @param client the properties of Waybill's Java client
+     * @param client the properties of Waybill's Java client. Unless they name a warehouse, all are visited
      * @param namespace only tables in or below it are visited
      * @param threads how many groups are rewritten at once, or 0 for as many as the cores and the heap allow
      */
     public record Settings(
             Supplier<WaybillCatalog.Builder> builders, Map<String, String> client, Namespace namespace, int threads) {}
 
-    private final Settings settings;
     private final Consumer<String> report;
     private final String worker;
-    private final WaybillCatalog catalog;
+    private final Agenda agenda;
     private final Resources resources;
-
-    /** In the order of the ranking that first had each. */
-    private final Map<TableIdentifier, Errand> errands = new LinkedHashMap<>();
 
     private final Map<Errand, Thread> running = new ConcurrentHashMap<>();
     private final Semaphore ends = new Semaphore(0);
+    private long lastRankingNanos;
 
     /** @param report takes a line for each visit, from any thread */
     public Upkeep(Settings settings, String host, Consumer<String> report) {
-        this.settings = settings;
         this.report = report;
         this.worker = host + "/" + UUID.randomUUID().toString().substring(0, 8);
-        // A round reads its table's manifests for its plan, and twice more while statements wait for its commit.
-        Map<String, String> properties = new HashMap<>(Map.of(
-                CatalogProperties.IO_MANIFEST_CACHE_ENABLED,
-                "true",
-                CatalogProperties.IO_MANIFEST_CACHE_MAX_TOTAL_BYTES,
-                Integer.toString(32 << 20)));
-        properties.putAll(settings.client);
-        this.catalog = settings.builders.get().build("upkeep", properties);
+        this.agenda = new Agenda(settings, report);
         this.resources = new Resources(Runtime.getRuntime().maxMemory(), settings.threads);
     }
 
@@ -81,65 +68,61 @@ public final class Upkeep implements AutoCloseable {
             if (start - nextRanking >= 0) {
                 nextRanking = start + tryRanking().toNanos();
             }
-            startVisits(errands.values());
+            startVisits(agenda.errands(), LONGEST_PAUSE);
         }
     }
 
     /** Compacts the tables that need it now, and returns whether none of them failed. */
     public boolean runOnce() throws InterruptedException {
-        rank();
+        boolean isWhole = agenda.rank(running::containsKey);
+        List<Errand> errands = agenda.errands();
         report.accept("Tables to compact: %d.".formatted(errands.size()));
-        while (!running.isEmpty() || !errands.values().stream().allMatch(Errand::isFinished)) {
-            startVisits(errands.values().stream().filter(it -> !it.isFinished()).toList());
+        while (!running.isEmpty() || !errands.stream().allMatch(Errand::isFinished)) {
+            startVisits(errands.stream().filter(it -> !it.isFinished()).toList(), Duration.ZERO);
         }
-        return errands.values().stream().noneMatch(Errand::hasFailed);
+        return isWhole && errands.stream().noneMatch(Errand::hasFailed);
     }
 
     @Override
     public void close() throws IOException {
         running.values().forEach(Thread::interrupt);
         resources.close();
-        catalog.close();
+        agenda.close();
     }
 
     /** Returns the pause until the next. */
     private Duration tryRanking() {
         long start = System.nanoTime();
         try {
-            rank();
+            var _ = agenda.rank(running::containsKey);
         } catch (RuntimeException e) {
             report.accept("The catalog gave no ranking. " + e.getMessage());
             return SHORTEST_RANKING_PAUSE.multipliedBy(5);
         }
-        Duration pause = Duration.ofNanos(System.nanoTime() - start).multipliedBy(PAUSE_PER_RANKING);
+        // One slow answer, as from a cold start or an election, says nothing of the catalog's size.
+        long nanos = System.nanoTime() - start;
+        Duration pause = Duration.ofNanos(Math.min(nanos, lastRankingNanos)).multipliedBy(PAUSE_PER_RANKING);
+        lastRankingNanos = nanos;
         return Comparators.min(Comparators.max(pause, SHORTEST_RANKING_PAUSE), LONGEST_RANKING_PAUSE);
     }
 
-    private void rank() {
-        List<TableIdentifier> due = catalog.tablesDueForUpkeep(settings.namespace);
-        Set<TableIdentifier> wanted = Set.copyOf(due);
-        errands.entrySet().removeIf(it -> !wanted.contains(it.getKey()) && !running.containsKey(it.getValue()));
-        due.forEach(table -> errands.computeIfAbsent(
-                table, _ -> new Errand(catalog, table, line -> report.accept(table + ": " + line))));
-    }
-
     /** Starts the visits that are due, and waits a moment or until one ends. */
-    private void startVisits(Collection<Errand> candidates) throws InterruptedException {
+    private void startVisits(Collection<Errand> candidates, Duration longestPause) throws InterruptedException {
         long now = System.nanoTime();
         candidates.stream()
                 .filter(errand -> !running.containsKey(errand) && now - errand.dueNanos() >= 0)
                 .sorted(Comparator.comparingLong(errand -> errand.dueNanos() - now))
                 .limit(MAX_VISITS - running.size())
-                .forEach(this::start);
+                .forEach(errand -> start(errand, longestPause));
         if (ends.tryAcquire(TICK.toMillis(), TimeUnit.MILLISECONDS)) {
             ends.drainPermits();
         }
     }
 
-    private void start(Errand errand) {
+    private void start(Errand errand, Duration longestPause) {
         Thread thread = Thread.ofPlatform().name("visit").daemon().unstarted(() -> {
             try {
-                errand.run(worker, resources);
+                errand.run(worker, resources, longestPause);
             } catch (InterruptedException _) {
                 Thread.currentThread().interrupt();
             } finally {

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -23,6 +24,8 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.apache.iceberg.DataFile;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.Snapshot;
@@ -39,9 +42,18 @@ final class Visit {
     /** No group begins later, so that a large table takes turns with the others and a kill loses little. */
     private static final Duration LONGEST_ROUND = Duration.ofSeconds(60);
 
+    private static final Duration TOP_UP_PAUSE = Duration.ofMinutes(1);
+
+    /** A visit holds memory while it waits. Waybill's client pauses for 15 minutes at most. */
+    private static final int MAX_WAITS = 20;
+
     private static final int MAX_GROUP_FILES = 2000;
-    private static final int MAX_TRIES = 5;
-    private static final int MAX_SPURNED = 1000;
+
+    /** After so many, deletes that come several times a second must wait for the commit. */
+    private static final int POLITE_TRIES = 2;
+
+    private static final int MAX_TRIES = 6;
+    private static final int MAX_SPURNED = 10_000;
 
     /** How a visit ended. The word is that of the table's last run. */
     enum Outcome {
@@ -68,6 +80,15 @@ final class Visit {
     private final Map<String, String> spurned;
 
     private final List<Rewritten> prepared = new ArrayList<>();
+    private final Set<String> taken = new HashSet<>();
+    private boolean movesSettled;
+
+    /** That of the newest snapshot from which a group was read. */
+    private long readSequence;
+
+    /** How many of the process's {@link Resources#files} it holds. */
+    private int held;
+
     private Tally tally = Tally.NONE;
     private TableUpkeep.@Nullable Erased erased;
     private Outcome outcome = Outcome.IDLE;
@@ -124,26 +145,33 @@ final class Visit {
         if (snapshot == null) {
             return;
         }
-        long total = Finding.number(snapshot.summary(), SnapshotSummary.TOTAL_DATA_FILES_PROP, Long.MAX_VALUE);
-        int held = Math.clamp(total, 1, resources.filesPerRound);
-        resources.files.acquire(held);
+        int room = roomFor(snapshot);
+        resources.files.acquire(room);
+        held = room;
         try {
-            Plan.Rules rules = rulesFor(table);
-            Survey survey = Survey.of(table, snapshot, rules, held);
-            if (terms.eraseThrough() >= 0 && !survey.hasErasedRows()) {
+            Survey survey = Survey.of(table, snapshot, rulesFor(table), held);
+            // An equality delete holds the keys of its rows, so it must go too.
+            boolean isErasing = survey.hasFileThatMustMove() || survey.oldestDeletes() <= terms.eraseThrough();
+            if (terms.eraseThrough() >= 0 && !isErasing) {
                 erased = new TableUpkeep.Erased(terms.eraseThrough(), snapshot.snapshotId());
                 end(Outcome.DONE, "No file of main has an erased row");
             }
-            if (!survey.isWorthwhile()) {
+            if (!survey.isWorthwhile() && !isErasing) {
                 survey.recordWhatIsLeft();
             } else if (!survey.plan().groups().isEmpty()) {
                 rewrite(survey, start);
                 preparation = Duration.ofNanos(System.nanoTime() - start);
-                commit(table, snapshot);
+                commit(table);
             }
         } finally {
             resources.files.release(held);
+            discard(table, prepared);
         }
+    }
+
+    private int roomFor(Snapshot snapshot) {
+        long files = Finding.number(snapshot.summary(), SnapshotSummary.TOTAL_DATA_FILES_PROP, Long.MAX_VALUE);
+        return Math.clamp(files, 1, resources.filesPerRound);
     }
 
     /**
@@ -156,9 +184,11 @@ final class Visit {
                 target,
                 MAX_GROUP_FILES,
                 Long.MAX_VALUE,
-                task -> canRewrite(table, task)
+                task -> !taken.contains(task.file().location())
+                        && canRewrite(table, task)
                         && (terms.mayMoveSettled() || terms.eraseThrough() >= 0 || !isSettled(table, task)),
-                terms.eraseThrough());
+                // It goes by the data file, since a later deletion vector takes over the rows of an earlier one.
+                task -> !task.deletes().isEmpty() && sequenceOf(task.file()) <= terms.eraseThrough());
     }
 
     private static boolean isSettled(Table table, FileScanTask task) {
@@ -168,13 +198,12 @@ final class Visit {
     }
 
     private boolean canRewrite(Table table, FileScanTask task) {
-        String why = Rewriter.canWrite(
-                        table, requireNonNull(table.specs().get(task.file().specId())))
-                ? spurned.get(task.file().location())
-                : "Spec %d has a dropped column, so only the Spark job can rewrite its files"
-                        .formatted(task.file().specId());
+        DataFile file = task.file();
+        String why = Rewriter.canWrite(table, requireNonNull(table.specs().get(file.specId())))
+                ? spurned.get(file.location())
+                : "Its partition spec has a dropped column, so only the Spark job can rewrite it";
         if (why != null) {
-            end(Outcome.LEFT_ALONE, why);
+            end(Outcome.LEFT_ALONE, file.location() + ": " + why);
         }
         return why == null;
     }
@@ -184,22 +213,28 @@ final class Visit {
         Rewriter rewriter = new Rewriter(survey.table(), survey.snapshot(), resources.share);
         List<List<FileScanTask>> groups = new ArrayList<>(survey.plan().groups());
         Collections.shuffle(groups);
+        readSequence = survey.snapshot().sequenceNumber();
         int files = groups.stream().mapToInt(List::size).sum();
         AtomicInteger done = new AtomicInteger();
-        Runnable onFile = () -> lease.progress("rewritten %d of %d files".formatted(done.incrementAndGet(), files));
+        Runnable onFile = () ->
+                lease.progress("rewritten %d of %d files".formatted(Math.min(files, done.incrementAndGet()), files));
 
-        CompletionService<Rewritten> work = new ExecutorCompletionService<>(resources.rewriters);
+        CompletionService<@Nullable Rewritten> work = new ExecutorCompletionService<>(resources.rewriters);
         int begun = 0;
         for (int ended = 0; ; ended++) {
             while (begun < Math.min(groups.size(), ended + resources.threads) && (ended == 0 || !isLate(start))) {
                 List<FileScanTask> group = groups.get(begun++);
-                var _ = work.submit(() -> rewriter.rewrite(group, onFile));
+                for (FileScanTask task : group) {
+                    taken.add(task.file().location());
+                    movesSettled |= isSettled(survey.table(), task);
+                }
+                var _ = work.submit(() -> rewriter.rewrite(group, onFile, this::spurn));
             }
             if (ended == begun) {
                 break;
             }
             try {
-                prepared.add(work.take().get());
+                Stream.ofNullable(work.take().get()).forEach(prepared::add);
             } catch (ExecutionException e) {
                 blame(requireNonNull(e.getCause()));
             }
@@ -211,32 +246,55 @@ final class Visit {
         return System.nanoTime() - start > LONGEST_ROUND.toNanos();
     }
 
-    private void commit(Table planned, Snapshot read) throws IOException, InterruptedException {
-        boolean movesSettled = prepared.stream()
-                .flatMap(group -> group.inputs().stream())
-                .anyMatch(input -> isSettled(planned, input.task()));
-        try {
-            for (int tries = 1; !prepared.isEmpty(); tries++) {
-                String refusal = lease.awaitTurn(movesSettled ? Ready.SETTLED_FILES : Ready.FRESH_FILES);
-                if (refusal != null) {
-                    end(Outcome.LOST, "It gave up, since " + refusal);
+    private void commit(Table planned) throws IOException, InterruptedException {
+        for (int waits = 0, tries = 0; !prepared.isEmpty(); ) {
+            switch (lease.awaitTurn(new Ready(movesSettled, tries >= POLITE_TRIES), TOP_UP_PAUSE)) {
+                case BEGUN -> tryCommit(planned, ++tries);
+                case NEVER -> {
+                    end(Outcome.LOST, "The table no longer asks for upkeep");
                     return;
                 }
-                tryCommit(planned, read, tries);
+                case NOT_YET -> {
+                    if (++waits == MAX_WAITS) {
+                        end(Outcome.LOST, "It had no turn for " + MAX_WAITS + " minutes");
+                        return;
+                    }
+                    topUp(planned);
+                }
             }
-        } finally {
-            discard(planned, prepared);
         }
     }
 
-    private void tryCommit(Table planned, Snapshot read, int tries) throws IOException {
+    /**
+     * Adds the files that have come during a long wait, which would otherwise wait as long again. All outputs of a commit get one
+     * sequence number, so that works only while no equality delete has come too.
+     */
+    private void topUp(Table planned) throws IOException, InterruptedException {
+        long start = System.nanoTime();
+        Table table = loader.get();
+        Snapshot snapshot = table.currentSnapshot();
+        if (snapshot == null || !table.uuid().equals(planned.uuid()) || snapshot.sequenceNumber() < readSequence) {
+            return;
+        }
+        int more = Math.max(0, roomFor(snapshot) - held);
+        if (held + more < resources.filesPerRound && resources.files.tryAcquire(more)) {
+            held += more;
+            Survey survey = Survey.of(table, snapshot, rulesFor(table), held);
+            int files = survey.plan().groups().stream().mapToInt(List::size).sum();
+            if (survey.newestKeys() <= readSequence && files >= Finding.FILES_THRESHOLD) {
+                rewrite(survey, start);
+            }
+        }
+    }
+
+    private void tryCommit(Table planned, int tries) throws IOException {
         Table table = loader.get();
         Snapshot head = table.currentSnapshot();
         if (head == null || !table.uuid().equals(planned.uuid())) {
             throw new IllegalStateException("The table has been replaced");
         }
         List<Rewritten> sent = List.copyOf(prepared);
-        Swap swap = new Swap(table, head, read, sent);
+        Swap swap = new Swap(table, head, readSequence, sent);
         // From here on the files may be live, unless the failure says otherwise.
         prepared.clear();
         try {
@@ -291,13 +349,16 @@ final class Visit {
         }
     }
 
+    private void spurn(String file, String why) {
+        if (spurned.size() < MAX_SPURNED) {
+            spurned.put(file, why);
+        }
+        end(Outcome.LEFT_ALONE, file + ": " + why);
+    }
+
     private void blame(Throwable failure) {
-        if (failure instanceof LeftAlone alone) {
-            String why = requireNonNull(alone.getMessage());
-            if (alone.file != null && spurned.size() < MAX_SPURNED) {
-                spurned.put(alone.file, why);
-            }
-            end(Outcome.LEFT_ALONE, why);
+        if (failure instanceof LeftAlone) {
+            end(Outcome.LEFT_ALONE, String.valueOf(failure.getMessage()));
         } else {
             Throwables.throwIfInstanceOf(failure, VirtualMachineError.class);
             LOG.warn("A visit failed", failure);
@@ -306,7 +367,7 @@ final class Visit {
     }
 
     /** The worst outcome counts, with its first reason. */
-    private void end(Outcome other, String why) {
+    private synchronized void end(Outcome other, String why) {
         if (other.compareTo(outcome) > 0) {
             outcome = other;
             reason = why;

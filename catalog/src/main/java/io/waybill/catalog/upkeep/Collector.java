@@ -183,6 +183,11 @@ public final class Collector {
                 || Look.isWorthwhile(subject.table, due.getLast().version(), ledger.rows(), storage);
     }
 
+    /** How long an expired snapshot's files stay at most, unless a backup holds them. */
+    long longestStay(Subject subject) {
+        return ledger.restorableMillis() + subject.grace.millis() + longestWait(subject);
+    }
+
     private static long longestWait(Subject subject) {
         return Math.min(GRACES_PER_WAIT * subject.grace.millis(), LONGEST_WAIT.toMillis());
     }

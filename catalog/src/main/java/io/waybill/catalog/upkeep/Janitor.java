@@ -111,6 +111,10 @@ public final class Janitor {
                 storage.deletedFiles(), storage.requests(), collector.overdueMillis(), expirer.waitingRetentions());
     }
 
+    public ErasureReport erasures() {
+        return new ErasureReport(ledger, collector);
+    }
+
     public CollectionReport report() {
         return report;
     }

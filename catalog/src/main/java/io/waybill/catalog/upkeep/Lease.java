@@ -10,18 +10,22 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The holder rewrites files first, and then asks for its <em>turn</em>. That begins when no statement seems to be running,
  * which on a busy table is just as one ends. The loads that may begin the next one wait until the holder has committed.
+ * Spark's load after its commit is such a one, since Spark goes on with that table for 30 s.
  */
 final class Lease {
     static final Duration LIFETIME = Duration.ofSeconds(15);
 
-    /** How long a turn may keep a load waiting. */
-    static final Duration LONGEST_HOLD = Duration.ofSeconds(5);
+    /** How long a turn may keep a request waiting. */
+    private static final Duration LONGEST_HOLD = Duration.ofSeconds(5);
 
-    /** A holder that is ready waits for so many of the longest statements, and then commits whatever seems to be running. */
-    static final int PATIENCE = 3;
+    /** If no statement has ended in so many of the longest, the loads that keep a holder waiting are taken for queries. */
+    private static final int PATIENCE = 3;
+
+    /** If statements overlap for so many of the longest, the next end of one costs the others theirs. That is under 1 in 20. */
+    private static final int PATIENCE_WITH_OVERLAPS = 5;
 
     /** On a table in use, files that have been compacted are moved again once in so many of the longest statements. */
-    static final int SETTLING = 14;
+    private static final int SETTLING = 14;
 
     /** A holder that waits for its turn asks more often than this. */
     private static final long READINESS_MILLIS = 3000;
@@ -29,6 +33,7 @@ final class Lease {
     /** Why a holder has no turn. */
     enum Wait {
         NONE,
+        WORKER,
         PAUSE,
         STATEMENT,
         SPACING
@@ -55,12 +60,14 @@ final class Lease {
 
     private long turnAt;
     private long settledAt;
+    private long statementEndedAt = Traffic.NEVER;
+    private long insistedAt = Traffic.NEVER;
 
     Lease(long now, long changedAt, long longestStatement) {
         this.traffic = new Traffic(now, changedAt, longestStatement);
         this.longestStatement = longestStatement;
         this.renewedAt = now;
-        this.turnAt = now;
+        this.turnAt = traffic.isBlind(now) ? now : Traffic.NEVER;
         this.settledAt = now - SETTLING * longestStatement;
     }
 
@@ -78,10 +85,13 @@ final class Lease {
         return holder;
     }
 
-    /** Takes or renews the lease, unless another worker has it. */
-    synchronized boolean take(Holder taker, long now) {
+    /**
+     * Takes or renews the lease, unless another worker has it. After a change of owner two may have begun a round, and then it
+     * goes to the first that is ready.
+     */
+    synchronized boolean take(Holder taker, boolean isReady, long now) {
         Holder current = holder(now);
-        if (current != null && !current.worker.equals(taker.worker)) {
+        if (current != null && !current.worker.equals(taker.worker) && (!isReady || readyUntil != Long.MIN_VALUE)) {
             return false;
         }
         holder = taker;
@@ -110,18 +120,30 @@ final class Lease {
         return traffic.isInUse(now) || traffic.isBlind(now) ? Math.max(0, turnAt + longestStatement - now) : 0;
     }
 
-    /** Says that the holder could commit at once. It has its turn if this returns {@code NONE}. */
-    synchronized Wait askForTurn(boolean movesSettled, long now) {
+    /**
+     * Says that the holder could commit at once. It has its turn if this returns {@code NONE}.
+     *
+     * @param insists whether other commits keep overtaking it, so that they must wait too
+     */
+    synchronized Wait askForTurn(boolean movesSettled, boolean insists, long now) {
+        if (isPaused && turn != null) {
+            endTurn();
+        }
+        insistedAt = insists ? now : Traffic.NEVER;
         if (turn == null) {
-            readySince = now < readyUntil ? readySince : now;
+            readySince = readyUntil == Long.MIN_VALUE ? now : readySince;
             readyUntil = now + READINESS_MILLIS;
             this.movesSettled = movesSettled;
-            offerTurn(now);
+            offerTurn(now, false);
         }
         return waitAt(now);
     }
 
     synchronized Wait waitAt(long now) {
+        return waitAt(now, false);
+    }
+
+    private Wait waitAt(long now, boolean statementHasEnded) {
         if (turn != null) {
             return Wait.NONE;
         }
@@ -131,11 +153,14 @@ final class Lease {
         if (spacingLeft(now) > 0) {
             return Wait.SPACING;
         }
-        boolean isOverdue = now < readyUntil && now - readySince >= PATIENCE * longestStatement;
-        return !isOverdue && traffic.mayHaveStatement(now) ? Wait.STATEMENT : Wait.NONE;
+        long waited = now < readyUntil ? now - readySince : 0;
+        boolean isPatient = statementHasEnded
+                ? waited < PATIENCE_WITH_OVERLAPS * longestStatement
+                : Math.min(waited, now - statementEndedAt) < PATIENCE * longestStatement;
+        return isPatient && traffic.mayHaveStatement(now) ? Wait.STATEMENT : Wait.NONE;
     }
 
-    /** What a load must wait for, and for how long at most. */
+    /** What a request must wait for, and for how long at most. */
     record Hold(CompletableFuture<Void> end, Duration limit) {}
 
     /** Notes a load. Returns null unless it has to wait. */
@@ -150,26 +175,35 @@ final class Lease {
                 : null;
     }
 
+    /** Returns null unless the commit has to wait. The holder's commit passes appends. */
+    synchronized @Nullable Hold committing(String client, Traffic.Commit commit, long now) {
+        long left = insistedAt + LONGEST_HOLD.toMillis() - now;
+        return turn != null && left > 0 && commit != Traffic.Commit.APPEND && !client.equals(ownClient)
+                ? new Hold(turn, Duration.ofMillis(left))
+                : null;
+    }
+
     /** The end of the holder's turn, or null if it has none. */
     synchronized @Nullable CompletableFuture<Void> turn(long now) {
         return holder(now) == null ? null : turn;
     }
 
-    synchronized void committed(String client, boolean endsStatement, long now) {
+    synchronized void committed(String client, Traffic.Commit commit, long now) {
         if (client.equals(ownClient)) {
             endTurn();
-        } else if (endsStatement) {
-            traffic.endedStatement(client, now);
-            offerTurn(now);
-        } else {
-            traffic.wrote(client, now);
+            return;
+        }
+        traffic.committed(client, commit, now);
+        if (commit == Traffic.Commit.STATEMENT) {
+            statementEndedAt = now;
+            offerTurn(now, true);
         }
     }
 
     /** A client has ended its pause, and so the statement for which it took it. */
     synchronized void resumed(String client, long now) {
         traffic.unloaded(client);
-        offerTurn(now);
+        offerTurn(now, true);
     }
 
     private void release() {
@@ -177,8 +211,8 @@ final class Lease {
         endTurn();
     }
 
-    private void offerTurn(long now) {
-        if (turn == null && now < readyUntil && waitAt(now) == Wait.NONE) {
+    private void offerTurn(long now, boolean statementHasEnded) {
+        if (turn == null && now < readyUntil && waitAt(now, statementHasEnded) == Wait.NONE) {
             turn = new CompletableFuture<>();
             turnAt = now;
             settledAt = movesSettled ? now : settledAt;

@@ -1,23 +1,33 @@
 package io.waybill.catalog.upkeep;
 
-import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import io.waybill.catalog.Operation;
 import io.waybill.catalog.Platform;
+import io.waybill.catalog.Reply;
 import io.waybill.catalog.Request;
 import io.waybill.catalog.Waits;
 import io.waybill.ledger.NonBlocking;
+import io.waybill.protocol.Headers;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.SnapshotSummary;
 import org.apache.iceberg.catalog.TableIdentifier;
-import org.apache.iceberg.catalog.TableIdentifierParser;
+import org.apache.iceberg.util.JsonUtil;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link Lease} of each table that upkeep has lately come to on this node. Any other table costs one look-up. */
 public final class Leases {
     private static final int UUID_LENGTH = 36;
+    private static final String FLINK = "flink.job-id";
+    private static final Set<String> TELLING = Set.of("operation", FLINK, SnapshotSummary.ADD_EQ_DELETE_FILES_PROP);
     private static final Duration SWEEP_PAUSE = Duration.ofMinutes(10);
 
     private final Platform platform;
@@ -29,46 +39,77 @@ public final class Leases {
         this.sweptAt = now();
     }
 
-    /** Notes a load, and waits for upkeep's commit if the load may begin a statement that the commit would spoil. */
-    public void beforeLoad(Request load) {
-        Lease lease = byTable.isEmpty() ? null : byTable.get(load.table());
-        Lease.Hold hold = lease == null ? null : lease.loading(clientOf(load), now());
+    /** Serves a request on its table's owner, lent or not. Loads and commits are noted, and may wait for upkeep's commit. */
+    public Reply watch(TableIdentifier table, Request request, Supplier<Reply> work) {
+        Lease lease = byTable.isEmpty() ? null : byTable.get(table);
+        if (lease == null) {
+            return work.get();
+        }
+        String client = clientOf(request);
+        Traffic.Commit commit = kindOf(request);
+        if (commit == null) {
+            boolean isLoad =
+                    request.operation() == Operation.LOAD_TABLE || request.operation() == Operation.LOAD_CHANGES;
+            await(isLoad ? lease.loading(client, now()) : null);
+            return work.get();
+        }
+        await(lease.committing(client, commit, now()));
+        Reply reply = work.get();
+        if (reply.status() < 300 && !"true".equals(reply.headers().get(Headers.REPLAYED))) {
+            lease.committed(client, commit, now());
+        }
+        return reply;
+    }
+
+    private void await(Lease.@Nullable Hold hold) {
         if (hold != null) {
             NonBlocking.leave();
             var _ = new Waits(platform).within(hold.limit(), hold.end());
         }
     }
 
-    /** Call it once a commit has landed, and before its sender is told. */
-    public void afterCommit(Request commit, JsonNode body) {
-        if (byTable.isEmpty()) {
-            return;
-        }
-        if (!commit.name().isEmpty()) {
-            afterCommit(commit.table(), commit, body);
-            return;
-        }
-        for (JsonNode change : body.path("table-changes")) {
-            afterCommit(TableIdentifierParser.fromJson(change.path("identifier")), commit, change);
-        }
-    }
-
-    private void afterCommit(TableIdentifier table, Request commit, JsonNode change) {
-        Lease lease = byTable.get(table);
-        if (lease != null) {
-            boolean endsStatement = change.path("updates")
-                    .valueStream()
-                    .anyMatch(update -> isStatement(update.path("snapshot").path("summary")));
-            lease.committed(clientOf(commit), endsStatement, now());
-        }
+    /** Null unless it adds a snapshot. */
+    private static Traffic.@Nullable Commit kindOf(Request request) {
+        return switch (request.operation()) {
+            case APPEND, APPEND_TRANSACTION -> Traffic.Commit.APPEND;
+            case COMMIT_TABLE, COMMIT_TRANSACTION -> kindOf(summaryIn(request.body()));
+            default -> null;
+        };
     }
 
     /** A sink's upserts name no file of another commit, so no compaction makes them fail. */
-    private static boolean isStatement(JsonNode summary) {
-        String operation = summary.path("operation").asText();
-        return (operation.equals(DataOperations.OVERWRITE) || operation.equals(DataOperations.DELETE))
-                && !summary.has("flink.job-id")
-                && !summary.has(SnapshotSummary.ADD_EQ_DELETE_FILES_PROP);
+    private static Traffic.@Nullable Commit kindOf(Map<String, String> summary) {
+        return switch (summary.getOrDefault("operation", "")) {
+            case "" -> null;
+            case DataOperations.APPEND -> Traffic.Commit.APPEND;
+            case DataOperations.REPLACE -> Traffic.Commit.OTHER;
+            default ->
+                summary.containsKey(FLINK) || summary.containsKey(SnapshotSummary.ADD_EQ_DELETE_FILES_PROP)
+                        ? Traffic.Commit.OTHER
+                        : Traffic.Commit.STATEMENT;
+        };
+    }
+
+    /** The few fields of a body's first summary that tell its kind. No memory is reserved for the body yet, so it is streamed. */
+    private static Map<String, String> summaryIn(byte[] body) {
+        Map<String, String> summary = new HashMap<>();
+        try (JsonParser json = JsonUtil.factory().createParser(body)) {
+            while (json.nextToken() != null) {
+                if (json.hasToken(JsonToken.START_OBJECT) && "summary".equals(json.currentName())) {
+                    while (json.nextToken() == JsonToken.FIELD_NAME) {
+                        String name = json.currentName();
+                        json.nextToken();
+                        if (TELLING.contains(name)) {
+                            summary.put(name, json.getText());
+                        }
+                    }
+                    break;
+                }
+            }
+        } catch (IOException _) {
+            // The catalog refuses it.
+        }
+        return summary;
     }
 
     @Nullable

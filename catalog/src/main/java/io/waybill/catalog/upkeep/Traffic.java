@@ -16,7 +16,15 @@ final class Traffic {
     /** Every statement begins with a load. A table with more clients than this forgets those that have been silent longest. */
     private static final int MAX_CLIENTS = 2000;
 
-    private static final long NEVER = Long.MIN_VALUE / 2;
+    static final long NEVER = Long.MIN_VALUE / 2;
+
+    /** What a commit says of its sender. */
+    enum Commit {
+        APPEND,
+        /** Any other that is no statement, such as a sink's upsert. */
+        OTHER,
+        STATEMENT
+    }
 
     private static final class Client {
         long seenAt = NEVER;
@@ -57,14 +65,14 @@ final class Traffic {
         seen(client, now).loadedAt = now;
     }
 
-    /** A commit that no compaction could have made fail, such as an append or a sink's upsert. */
-    void wrote(String client, long now) {
-        seen(client, now).wroteAt = now;
-    }
-
-    void endedStatement(String client, long now) {
-        seen(client, now).changedRowsAt = now;
-        unloaded(client);
+    void committed(String client, Commit commit, long now) {
+        Client sender = seen(client, now);
+        if (commit != Commit.STATEMENT) {
+            sender.wroteAt = now;
+        } else {
+            sender.changedRowsAt = now;
+            unloaded(client);
+        }
     }
 
     /** No statement will come of a client's loads so far. */

@@ -101,26 +101,30 @@ public final class UpkeepRequests {
         if (ledger.isDrill()) {
             throw Drills.refusal();
         }
-        ObjectNode reply = JsonUtil.mapper().createObjectNode().put("held", false);
+        ObjectNode reply = JsonUtil.mapper().createObjectNode().put("enabled", table.asks);
         if (!table.asks) {
             return Reply.json(reply);
         }
         Lease lease = leases.open(request.table(), ledger.now() - table.head.updatedAtMillis(), table.yieldMillis);
+        JsonNode turn = body.path("turn");
         synchronized (lease) {
             heed(lease, table);
             long now = leases.now();
-            if (!lease.take(taker, now)) {
-                return Reply.json(reply);
-            }
-            JsonNode turn = body.path("turn");
-            Lease.Wait wait = turn.isObject()
-                    ? lease.askForTurn(turn.path("moves-settled").asBoolean(), now)
-                    : lease.waitAt(now);
-            reply.put("held", true)
-                    .put("waits-for", Ascii.toLowerCase(wait.name()))
+            Lease.Wait wait = !lease.take(taker, turn.isObject(), now)
+                    ? Lease.Wait.WORKER
+                    : turn.isObject()
+                            ? lease.askForTurn(
+                                    turn.path("moves-settled").asBoolean(),
+                                    turn.path("insists").asBoolean(),
+                                    now)
+                            : lease.waitAt(now);
+            reply.put("waits-for", Ascii.toLowerCase(wait.name()))
                     .put("spacing-ms", lease.spacingLeft(now))
                     .put("may-move-settled", lease.mayMoveSettled(now));
         }
+        long pausedUntil =
+                table.row.pauses().stream().mapToLong(Pause::untilMillis).max().orElse(0);
+        reply.put("pause-ms", Math.max(0, pausedUntil - ledger.now()));
         if (table.row.isErasing()) {
             reply.put("erase-through", requireNonNull(table.row.erasure()).throughSequence());
         }

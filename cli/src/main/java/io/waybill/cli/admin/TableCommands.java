@@ -157,6 +157,18 @@ public final class TableCommands {
         remote.report(report, String.join("\n", lines));
     }
 
+    @Command(description = "Have every row that has been deleted from a table by now leave storage.")
+    void erase(@Mixin Remote remote, @Parameters(paramLabel = TABLE) String table) {
+        remote.client().post(Names.tablePath(table) + "/upkeep/erasure", Map.of());
+        erasure(remote, table);
+    }
+
+    @Command(description = "Show how far a table's last erasure has got, and when its files will be gone.")
+    void erasure(@Mixin Remote remote, @Parameters(paramLabel = TABLE) String table) {
+        JsonNode report = remote.client().get(Names.tablePath(table) + "/upkeep/erasure");
+        remote.report(report, ErasureText.of(table, report));
+    }
+
     @Command(name = "retire-sink", description = "Let the history go that a stopped Kafka Connect sink holds.")
     void retireSink(
             @Mixin Remote remote,

@@ -27,7 +27,7 @@ final class Candidates {
     private long highestLot = Long.MAX_VALUE;
     private int count;
     private boolean areAll = true;
-    private boolean metErasedRows;
+    private boolean metOneThatMustMove;
 
     /** Dangling deletes go only with a data file, even if every file is as it should be. */
     private @Nullable FileScanTask smallestOther;
@@ -40,8 +40,9 @@ final class Candidates {
     }
 
     void offer(FileScanTask task) {
-        metErasedRows |= rules.erases(task);
-        if (task.deletes().isEmpty() && !Plan.isSmall(task.length(), rules.targetBytes())) {
+        boolean mustMove = rules.mustMove().test(task);
+        metOneThatMustMove |= mustMove;
+        if (!mustMove && task.deletes().isEmpty() && !Plan.isSmall(task.length(), rules.targetBytes())) {
             smallestOther = smallestOther == null || task.length() < smallestOther.length() ? task : smallestOther;
             return;
         }
@@ -73,8 +74,8 @@ final class Candidates {
         return areAll;
     }
 
-    boolean metErasedRows() {
-        return metErasedRows;
+    boolean metOneThatMustMove() {
+        return metOneThatMustMove;
     }
 
     private void leaveOut(FileScanTask task) {

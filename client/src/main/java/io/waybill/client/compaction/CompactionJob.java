@@ -62,6 +62,10 @@ public final class CompactionJob {
         if (!options.namespace().isEmpty() && !catalog.namespaceExists(options.namespace())) {
             throw new IllegalArgumentException("There is no namespace " + options.namespace());
         }
+        if (options.toSort() != null
+                && catalog.table(options.toSort()).sortOrder().isUnsorted()) {
+            throw new IllegalArgumentException(options.toSort() + " has no sort order. Set one with WRITE ORDERED BY");
+        }
         pass();
         while (!options.pause().isZero() && !budget.isSpent() && budget.time().compareTo(options.pause()) > 0) {
             Thread.sleep(options.pause().toMillis());
@@ -74,7 +78,9 @@ public final class CompactionJob {
     }
 
     private void pass() throws InterruptedException {
-        List<TableIdentifier> tables = catalog.tablesWith(Finding.CURED_BY_COMPACTION, options.namespace());
+        List<TableIdentifier> tables = options.toSort() != null
+                ? List.of(options.toSort())
+                : catalog.tablesWith(Finding.CURED_BY_COMPACTION, options.namespace());
         System.out.printf("Tables to compact: %d.%n", tables.size());
         for (TableIdentifier table : tables) {
             if (budget.isSpent()) {
@@ -88,7 +94,7 @@ public final class CompactionJob {
     /** One broken table must not starve those that rank below it. */
     private String compact(TableIdentifier name) throws InterruptedException {
         try {
-            return new TableCompaction(() -> catalog.table(name), spark, budget).run();
+            return new TableCompaction(() -> catalog.table(name), spark, budget, options.toSort() != null).run();
         } catch (NoSuchTableException e) {
             return "gone";
         } catch (IOException | RuntimeException e) {

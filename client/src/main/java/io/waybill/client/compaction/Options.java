@@ -5,15 +5,24 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.regex.Pattern;
 import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The job's command line.
  *
  * @param pause between passes over the ranking, or zero for a single pass
+ * @param toSort a table to visit instead of the ranking, and whose files are all to be put in its order
  */
-record Options(String catalog, Namespace namespace, Duration time, long bytes, Duration pause) {
+record Options(
+        String catalog,
+        Namespace namespace,
+        Duration time,
+        long bytes,
+        Duration pause,
+        @Nullable TableIdentifier toSort) {
     private static final String USAGE =
-            "Options: [--catalog waybill] [--namespace NAME] [--minutes 30] [--gigabytes 100] [--repeat-seconds N]";
+            "Options: [--catalog waybill] [--namespace NAME] [--minutes 30] [--gigabytes 100] [--repeat-seconds N] [--sort TABLE]";
     private static final Pattern LEVEL = Pattern.compile("(?:\\\\.|[^.\\\\])++", Pattern.DOTALL);
     private static final Pattern LEVELS = Pattern.compile("|" + LEVEL + "(?:\\." + LEVEL + ")*+", Pattern.DOTALL);
 
@@ -22,6 +31,8 @@ record Options(String catalog, Namespace namespace, Duration time, long bytes, D
                 "--catalog",
                 "waybill",
                 "--namespace",
+                "",
+                "--sort",
                 "",
                 "--minutes",
                 "30",
@@ -39,7 +50,14 @@ record Options(String catalog, Namespace namespace, Duration time, long bytes, D
                 namespace(values.getOrDefault("--namespace", "")),
                 Duration.ofMillis(amount(values, "--minutes", 60_000)),
                 amount(values, "--gigabytes", 1_000_000_000),
-                Duration.ofMillis(amount(values, "--repeat-seconds", 1000)));
+                Duration.ofMillis(amount(values, "--repeat-seconds", 1000)),
+                table(values.getOrDefault("--sort", "")));
+    }
+
+    private static @Nullable TableIdentifier table(String name) {
+        String[] levels = namespace(name).levels();
+        require(levels.length != 1, "A table is named namespace.table, not '" + name + "'");
+        return levels.length == 0 ? null : TableIdentifier.of(levels);
     }
 
     /** As on Waybill's own command line, dots join the levels, and a backslash escapes the next character. */

@@ -39,22 +39,16 @@ public record Plan(
     /**
      * @param groupFiles the most files of a group, and likewise {@code groupBytes}
      * @param mayMove other files join no group yet, though they count as saved
-     * @param eraseThrough files with a sequence number up to this one shed every deleted row. It is -1 for none
+     * @param mustMove such a file is rewritten whatever its size, as to erase its deleted rows or to sort it
      */
     public record Rules(
-            long targetBytes, int groupFiles, long groupBytes, Predicate<FileScanTask> mayMove, long eraseThrough) {
-        /** It goes by the data file, since a later deletion vector takes over the rows of an earlier one. */
-        boolean erases(FileScanTask task) {
-            return !task.deletes().isEmpty() && sequenceOf(task.file()) <= eraseThrough;
-        }
-
-        /** An equality delete holds the keys of its rows. */
-        boolean erases(DeleteFile dangling) {
-            return sequenceOf(dangling) <= eraseThrough;
-        }
-
-        private boolean sheds(FileScanTask task) {
-            return hasManyDeletes(task) || erases(task);
+            long targetBytes,
+            int groupFiles,
+            long groupBytes,
+            Predicate<FileScanTask> mayMove,
+            Predicate<FileScanTask> mustMove) {
+        private boolean movesAlone(FileScanTask task) {
+            return hasManyDeletes(task) || mustMove.test(task);
         }
     }
 
@@ -84,15 +78,15 @@ public record Plan(
             saved += mergeable == 0 ? 0 : mergeable - 1 - bytesOf(partition.subList(0, mergeable)) / targetBytes;
             partition.stream()
                     .skip(mergeable)
-                    .filter(task -> !rules.sheds(task))
+                    .filter(task -> !rules.movesAlone(task))
                     .forEach(task -> staying.addAll(task.deletes()));
             partition.removeIf(rules.mayMove.negate());
             List<FileScanTask> chosen = new ArrayList<>(partition.subList(0, mergeable(partition, rules)));
-            partition.stream().skip(chosen.size()).filter(rules::sheds).forEach(chosen::add);
+            partition.stream().skip(chosen.size()).filter(rules::movesAlone).forEach(chosen::add);
             chosen.sort(Comparator.comparingLong(task -> sequenceOf(task.file())));
             groups.addAll(packer.pack(chosen, FileScanTask::length));
         }
-        groups.removeIf(group -> group.size() == 1 && !rules.sheds(group.get(0)));
+        groups.removeIf(group -> group.size() == 1 && !rules.movesAlone(group.get(0)));
         if (groups.isEmpty() && !dangling.isEmpty()) {
             // Dangling deletes can go only together with a data file, for the reason that Round gives.
             files.stream()

@@ -21,7 +21,7 @@ import org.apache.iceberg.io.CloseableIterable;
 
 /**
  * Runs Iceberg's action that rewrites data files, on the files that the job chose. The action takes no list of files,
- * so it is shown a table whose scan finds only those. The action reads, writes, validates and cleans up as it always does.
+ * so it is shown a table whose scan finds only those. The action reads, sorts by the table's order, writes, validates and cleans up as it always does.
  *
  * <p>Each commit is validated from the snapshot in which the files were planned. A later one would bring back the rows
  * that were deleted in between.
@@ -75,8 +75,9 @@ final class Round {
     private Tally run(ActionsProvider actions, PartitionSpec spec, List<List<FileScanTask>> groups, int parallelism) {
         failures.clear();
         danglingRemoved = 0;
-        RewriteDataFiles.Result done = actions.rewriteDataFiles(
-                        showingOnly(spec, groups.stream().flatMap(List::stream).toList()))
+        RewriteDataFiles action = actions.rewriteDataFiles(
+                showingOnly(spec, groups.stream().flatMap(List::stream).toList()));
+        RewriteDataFiles.Result done = (planned.sortOrder().isSorted() ? action.sort() : action)
                 .options(options(groups, parallelism))
                 .option(RewriteDataFiles.OUTPUT_SPEC_ID, Integer.toString(spec.specId()))
                 .execute();

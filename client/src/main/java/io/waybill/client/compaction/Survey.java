@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.FileContent;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.ManifestFiles;
@@ -31,19 +32,33 @@ import org.apache.iceberg.util.DeleteFileSet;
  * One look at a snapshot's files, and the {@link Plan} for them. Upkeep and the Spark job both plan here.
  *
  * @param isWhole false if the table has more files to consider than were to be held, so that the plan covers only some
- * @param hasErasedRows whether a file still holds a row or a key that {@link Plan.Rules#eraseThrough} wants gone
+ * @param hasFileThatMustMove as {@link Plan.Rules#mustMove} says
+ * @param oldestDeletes the lowest sequence number of a delete file, or the highest long
+ * @param newestKeys the highest one of an equality delete file, or 0
  */
-public record Survey(Table table, Snapshot snapshot, Plan plan, boolean isWhole, boolean hasErasedRows) {
+public record Survey(
+        Table table,
+        Snapshot snapshot,
+        Plan plan,
+        boolean isWhole,
+        boolean hasFileThatMustMove,
+        long oldestDeletes,
+        long newestKeys) {
     /** @param maxFiles how many data files it may hold in memory */
     public static Survey of(Table table, Snapshot snapshot, Plan.Rules rules, int maxFiles) throws IOException {
         DeleteFileSet deletes = deleteFiles(table, snapshot);
+        long oldestDeletes = deletes.stream().mapToLong(Plan::sequenceOf).min().orElse(Long.MAX_VALUE);
+        long newestKeys = deletes.stream()
+                .filter(file -> file.content() == FileContent.EQUALITY_DELETES)
+                .mapToLong(Plan::sequenceOf)
+                .max()
+                .orElse(0);
         Candidates candidates =
                 new Candidates(rules, maxFiles, task -> task.deletes().forEach(deletes::remove));
         forEachFile(table, snapshot, candidates::offer);
         Plan plan = Plan.of(candidates.files(), deletes, table.specs(), rules);
-        boolean hasErasedRows =
-                candidates.metErasedRows() || plan.dangling().stream().anyMatch(rules::erases);
-        return new Survey(table, snapshot, plan, candidates.areAll(), hasErasedRows);
+        return new Survey(
+                table, snapshot, plan, candidates.areAll(), candidates.metOneThatMustMove(), oldestDeletes, newestKeys);
     }
 
     public static void forEachFile(Table table, Snapshot snapshot, Consumer<FileScanTask> visitor) throws IOException {
@@ -97,7 +112,7 @@ public record Survey(Table table, Snapshot snapshot, Plan plan, boolean isWhole,
 
     public boolean isWorthwhile() {
         return plan.isWorthwhile()
-                || hasErasedRows
+                || hasFileThatMustMove
                 || (!isWhole && !plan.groups().isEmpty());
     }
 

@@ -27,11 +27,16 @@ final class TableCompaction {
     private final Supplier<Table> loader;
     private final Spark spark;
     private final Budget budget;
+    private final boolean sortsAll;
     private Tally total = Tally.NONE;
     private RoundSize size = RoundSize.FIRST;
 
-    /** @param loader gives a new object of the table at each call */
-    TableCompaction(Supplier<Table> loader, Spark spark, Budget budget) {
+    /**
+     * @param loader gives a new object of the table at each call
+     * @param sortsAll whether it also takes the files whose only fault is that they are not in the table's order
+     */
+    TableCompaction(Supplier<Table> loader, Spark spark, Budget budget, boolean sortsAll) {
+        this.sortsAll = sortsAll;
         this.loader = loader;
         this.spark = spark;
         this.budget = budget;
@@ -59,7 +64,11 @@ final class TableCompaction {
             long target = Survey.targetBytes(table);
             // Writers change mostly the newest files, and one such change spoils its whole group.
             Plan.Rules rules = new Plan.Rules(
-                    target, size.groupFiles(), budget.bytes(), task -> Plan.sequenceOf(task.file()) <= settled, -1);
+                    target,
+                    size.groupFiles(),
+                    budget.bytes(),
+                    task -> Plan.sequenceOf(task.file()) <= settled,
+                    task -> sortsAll && !isInOrder(table, task));
             Survey survey = Survey.of(table, snapshot, rules, Integer.MAX_VALUE);
             Plan plan = survey.plan();
             previous = snapshot;
@@ -69,7 +78,7 @@ final class TableCompaction {
                     ? quota
                     : 2 * plan.groups().stream().mapToLong(List::size).sum();
             boolean allIsTooNew = plan.groups().isEmpty() && budget.bytes() >= target;
-            if (!plan.isWorthwhile() || allIsTooNew || total.dataFilesRemoved() > quota) {
+            if (!survey.isWorthwhile() || allIsTooNew || total.dataFilesRemoved() > quota) {
                 survey.recordWhatIsLeft();
                 return "done";
             }
@@ -85,6 +94,10 @@ final class TableCompaction {
             size = size.next(tried, round.dataFilesRemoved(), 4 * planningNanos > System.nanoTime() - start);
         }
         return "contested";
+    }
+
+    private static boolean isInOrder(Table table, FileScanTask task) {
+        return Integer.valueOf(table.sortOrder().orderId()).equals(task.file().sortOrderId());
     }
 
     /** Waits until a snapshot's files are old enough, and returns the last of their sequence numbers. Format 1 has none. */

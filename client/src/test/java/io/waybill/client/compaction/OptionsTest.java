@@ -18,12 +18,21 @@ class OptionsTest {
                         Namespace.of("depot", "v1.2"),
                         Duration.ofSeconds(30),
                         2_000_000_000,
-                        Duration.ZERO));
+                        Duration.ZERO,
+                        null));
     }
 
     @ParameterizedTest
     @ValueSource(
-            strings = {"--hours 1", "--minutes", "--minutes -1", "--gigabytes NaN", "--namespace a..b", "--namespace "})
+            strings = {
+                "--hours 1",
+                "--minutes",
+                "--minutes -1",
+                "--gigabytes NaN",
+                "--namespace a..b",
+                "--namespace ",
+                "--sort t"
+            })
     void aMistakeIsAnsweredWithTheOptions(String line) {
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> Options.parse(line.split(" ", -1)))

@@ -76,7 +76,8 @@ class PlanTest {
                 files,
                 List.of(),
                 Map.of(SPEC.specId(), SPEC),
-                new Plan.Rules(TARGET, 1000, Long.MAX_VALUE, task -> Plan.sequenceOf(task.file()) <= 899, -1));
+                new Plan.Rules(
+                        TARGET, 1000, Long.MAX_VALUE, task -> Plan.sequenceOf(task.file()) <= 899, task -> false));
 
         assertThat(plan).isEqualTo(new Plan(List.of(files.subList(0, 900)), List.of(), 999, 0));
     }
@@ -126,7 +127,7 @@ class PlanTest {
                 files,
                 deletes,
                 Map.of(SPEC.specId(), SPEC),
-                new Plan.Rules(TARGET, 200, Long.MAX_VALUE, task -> true, -1));
+                new Plan.Rules(TARGET, 200, Long.MAX_VALUE, task -> true, task -> false));
     }
 
     private static FileScanTask file(long bytes, DeleteFile... deletes) {

@@ -6,9 +6,12 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.data.IcebergGenerics;
+import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
 
@@ -81,6 +84,30 @@ class CompactionJobTest extends CompactionScenario {
             await().atMost(Duration.ofMinutes(5)).until(() -> scans.total("data-files") == 1);
         }
         scans.assertRowsMatchTheModel();
+    }
+
+    @Test
+    void filesComeOutInTheTablesOrderAndSortTakesThoseThatAreNotRanked() throws Exception {
+        ModelledTable ranked = create("ranked", 2, Map.of());
+        ranked.append(120);
+        ModelledTable healthy = create("healthy", 2, Map.of());
+        healthy.append(6);
+        List<ModelledTable> both = List.of(ranked, healthy);
+        both.forEach(it -> it.table.replaceSortOrder().desc("id").commit());
+
+        assertThat(compact()).contains("ranked: done; 120 data files into 2").doesNotContain("healthy");
+        assertThat(compact("--sort", namespace + ".healthy")).contains("healthy: done; 6 data files into 2,");
+
+        for (ModelledTable sorted : both) {
+            sorted.assertRowsMatchTheModel();
+            try (var rows = IcebergGenerics.read(sorted.table)
+                    .where(Expressions.equal("part", 1))
+                    .build()) {
+                assertThat(Streams.stream(rows).map(row -> row.get(0, Integer.class)).toList())
+                        .hasSizeGreaterThan(2)
+                        .isSortedAccordingTo(Comparator.reverseOrder());
+            }
+        }
     }
 
     @Test

@@ -38,8 +38,12 @@ record Site(LocalCluster cluster, Map<String, String> storage, URI stockUri) {
     }
 
     static Site start(Backend backend) throws IOException {
-        ClusterPlan plan =
-                LocalCluster.in(Checkout.workDirectory("cluster")).brief().jvmOptions("-Xmx1g");
+        return start(backend, true);
+    }
+
+    static Site start(Backend backend, boolean isBrief) throws IOException {
+        ClusterPlan usual = LocalCluster.in(Checkout.workDirectory("cluster"));
+        ClusterPlan plan = (isBrief ? usual.brief() : usual).jvmOptions("-Xmx1g");
         Map<String, String> minio = backend == Backend.MINIO
                 ? Minio.start(Checkout.workDirectory("minio")).clientProperties()
                 : Map.of();

@@ -118,7 +118,10 @@ final class DrawnTable {
         table.refresh();
         List<FileScanTask> tasks = files();
         Collections.shuffle(tasks, random);
-        tasks = tasks.subList(0, Math.min(files, tasks.size()));
+        deleteByPosition(tasks.subList(0, Math.min(files, tasks.size())), inOneFile);
+    }
+
+    void deleteByPosition(List<FileScanTask> tasks, boolean inOneFile) {
         RowDelta delta =
                 table.newRowDelta().validateFromSnapshot(table.currentSnapshot().snapshotId());
         if (TableUtil.formatVersion(table) >= 3) {
@@ -159,13 +162,6 @@ final class DrawnTable {
                 .validateFromSnapshot(table.currentSnapshot().snapshotId())
                 .addDeletes(writer.toDeleteFile())
                 .addRows(write(old.copy("flag", random.nextBoolean()), 0))
-                .commit();
-    }
-
-    void removeFile() {
-        List<FileScanTask> tasks = files();
-        table.newDelete()
-                .deleteFile(tasks.get(random.nextInt(tasks.size())).file())
                 .commit();
     }
 

@@ -14,7 +14,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Iceberg's own reader must give the same rows, with the same lineage, before and after each of upkeep's commits. The table
- * changes before each round, and again while the round waits to commit. {@code -Dupkeep.seeds=200} runs more.
+ * changes before each round, and again while the round waits to commit. {@code -Drounds.seeds=200} runs more.
  */
 class UpkeepDifferentialTest extends WithUpkeep {
     private static final List<String[]> KEYS = List.of(
@@ -23,7 +23,7 @@ class UpkeepDifferentialTest extends WithUpkeep {
             });
 
     static IntStream seeds() {
-        return IntStream.range(Integer.getInteger("upkeep.first-seed", 0), Integer.getInteger("upkeep.seeds", 6));
+        return IntStream.range(Integer.getInteger("rounds.first-seed", 0), Integer.getInteger("rounds.seeds", 6));
     }
 
     @ParameterizedTest
@@ -34,7 +34,7 @@ class UpkeepDifferentialTest extends WithUpkeep {
         List<FileFormat> formats = new ArrayList<>(List.of(FileFormat.PARQUET, FileFormat.AVRO, FileFormat.ORC));
         Collections.rotate(formats, seed / 2);
         DrawnTable drawn =
-                new DrawnTable(client(), named("drawn"), random, version, formats.subList(0, random.nextInt(1, 4)));
+                new DrawnTable(writer(), named("drawn"), random, version, formats.subList(0, random.nextInt(1, 4)));
         // The catalog refuses a change of spec beside equality deletes.
         boolean upserts = version > 1 && seed % 6 != 5 && seed % 12 != 1;
 

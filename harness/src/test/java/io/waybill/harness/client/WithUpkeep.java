@@ -2,19 +2,47 @@ package io.waybill.harness.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.waybill.client.Intercepted;
 import io.waybill.client.WaybillCatalog;
 import io.waybill.upkeep.Upkeep;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.inmemory.InMemoryInputFile;
+import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.io.InputFile;
 
 /** Tests that run upkeep in their own process, on their own namespace. */
 abstract class WithUpkeep extends OnACluster {
     TableIdentifier named(String table) {
         return TableIdentifier.of(name.namespace(), table);
+    }
+
+    /** Iceberg's reader opens each delete file again for each data file, so this client fetches every file only once. */
+    WaybillCatalog writer() {
+        FileIO storage = observed.io();
+        Map<String, InputFile> fetched = new ConcurrentHashMap<>();
+        FileIO keeping = Intercepted.of(FileIO.class, storage, (method, arguments, proceed) -> {
+            Object result = proceed.get();
+            return result instanceof InputFile file
+                    ? fetched.computeIfAbsent(file.location(), _ -> fetch(file))
+                    : result;
+        });
+        return client(WaybillCatalog.builder().io(keeping), Map.of());
+    }
+
+    private static InputFile fetch(InputFile file) {
+        try (InputStream in = file.newStream()) {
+            return new InMemoryInputFile(file.location(), in.readAllBytes());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** Runs it once, and returns what it printed. */

@@ -191,6 +191,17 @@ class ChartAsProcessesTest {
         }
     }
 
+    @Test
+    void upkeepsPodLogsInOverTlsAndVisitsATableThatAsks() throws Exception {
+        makeAuthority("only");
+        upgrade("");
+        install(issue("only", SEC1_KEY));
+        kubelet.start("upkeep", chart.get("Deployment", "waybill-upkeep").at("/spec/template/spec"), "");
+
+        EVENTUALLY.untilAsserted(
+                () -> assertThat(kubelet.log("upkeep")).content().contains("Upkeep runs as"));
+    }
+
     private void upgrade(String values) throws Exception {
         chart = Chart.render(dir, dir, """
                 ports: {http: %d, raft: %d}

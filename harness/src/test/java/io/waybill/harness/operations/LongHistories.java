@@ -29,7 +29,7 @@ import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.inmemory.InMemoryFileIO;
 
 /** Gives tables of one snapshot the rows that many appends would have left, far faster than a cluster could. All share its manifest list. */
-final class LongHistories {
+public final class LongHistories {
     private static final int APPENDS_PER_COMMAND = 1000;
 
     private final Store store;
@@ -49,7 +49,7 @@ final class LongHistories {
     }
 
     /** Restarts a cluster from a backup of itself, in which these tables have so many snapshots. */
-    static void restoreWith(LocalCluster cluster, Map<TableIdentifier, Integer> lengths) throws Exception {
+    public static void restoreWith(LocalCluster cluster, Map<TableIdentifier, Integer> lengths) throws Exception {
         Operator operator = new Operator(cluster.uris().getFirst());
         Path empty = Path.of(
                 operator.json("backup", "save", "empty").path("directory").asText());

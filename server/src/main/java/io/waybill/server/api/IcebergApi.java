@@ -70,6 +70,7 @@ public final class IcebergApi {
             route("POST " + TABLE + "/upkeep/release", Operation.RELEASE_UPKEEP),
             route("POST " + TABLE + "/upkeep/pause", Operation.PAUSE_UPKEEP),
             route("POST " + TABLE + "/upkeep/erasure", Operation.ERASE_ROWS),
+            route("GET " + TABLE + "/upkeep/erasure", Operation.SHOW_ERASURE),
             Route.instant("POST " + TABLE + "/metrics", Access.READER, _ -> Reply.noContent()),
             route("POST /v1/tables/load", Operation.LOAD_TABLES),
             route("POST /v1/tables/rename", Operation.RENAME_TABLE),

@@ -70,7 +70,7 @@ final class Needs {
             case LOAD_TABLE, LOAD_CHANGES, LOAD_HISTORY, TABLE_EXISTS, LOAD_VIEW, VIEW_EXISTS ->
                 List.of(need(READ, path));
             case COMMIT_TABLE, APPEND, REPLACE_VIEW -> List.of(need(WRITE, path));
-            case SHOW_UPKEEP -> List.of(need(READ, path));
+            case SHOW_UPKEEP, SHOW_ERASURE -> List.of(need(READ, path));
             case LEASE_UPKEEP, RELEASE_UPKEEP, PAUSE_UPKEEP, ERASE_ROWS -> List.of(need(WRITE, path));
             case CREATE_TABLE, CREATE_VIEW -> List.of(need(WRITE, NamedScopes.tableIn(levels, body)));
             case COMMIT_TRANSACTION, APPEND_TRANSACTION ->

@@ -1,8 +1,11 @@
 package io.waybill.tables.state;
 
 import io.waybill.ledger.Packer;
+import io.waybill.ledger.Rows;
 import io.waybill.ledger.Unpacker;
 import io.waybill.tables.Receipt;
+import java.util.HashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,6 +67,30 @@ public final class Ancestry {
     public boolean endsItsLine(Place place) {
         Line line = read(place.line);
         return line != null && line.end == place.serial;
+    }
+
+    /**
+     * The serial of the last snapshot that does not descend from the one at a place, nor is that one. It is the highest long
+     * while the table's newest snapshot is such a one.
+     */
+    public long lastOutside(Rows rows, Place place) {
+        Set<Long> inside = new HashSet<>();
+        long[] last = {place.serial - 1};
+        // A line comes after the one from which it forked.
+        RowKind.LINE.forEach(rows, table.tableId(), (name, row) -> {
+            if (!name.hasMore()) {
+                return;
+            }
+            long id = name.number();
+            Line line = parse(row);
+            if (inside.contains(line.parent.line)
+                    || (line.parent.line == place.line && line.parent.serial >= place.serial)) {
+                inside.add(id);
+            } else if (id != place.line) {
+                last[0] = Math.max(last[0], line.end == 0 ? Long.MAX_VALUE : line.end);
+            }
+        });
+        return last[0];
     }
 
     /** Whether a snapshot's history has a {@linkplain Answer#UNKNOWN hole}. */
@@ -173,8 +200,12 @@ public final class Ancestry {
 
     private @Nullable Line read(long id) {
         byte[] row = table.rows().get(key(id));
-        Unpacker in = row == null ? null : new Unpacker(row);
-        return in == null ? null : new Line(in.number(), in.fixed(), Place.read(in));
+        return row == null ? null : parse(row);
+    }
+
+    private static Line parse(byte[] row) {
+        Unpacker in = new Unpacker(row);
+        return new Line(in.number(), in.fixed(), Place.read(in));
     }
 
     private void write(long id, Line line) {

@@ -17,6 +17,7 @@ import scala.jdk.javaapi.CollectionConverters;
  * Spark, configured by system properties. Its SQL has no streams, so two statements are added: {@code STREAM source
  * target checkpoint} starts copying a table, one file a batch, and {@code DRAIN} finishes every stream. The
  * function {@code gate(path)} holds a statement in mid-work: it is 1, once a test has opened the gate in that directory.
+ * {@code nap(millis)} sleeps, and is 0.
  */
 public final class SparkShell {
     private static final List<StreamingQuery> STREAMS = new ArrayList<>();
@@ -31,6 +32,7 @@ public final class SparkShell {
                 .config("spark.sql.shuffle.partitions", 2)
                 .getOrCreate();
         spark.udf().register("gate", (UDF1<String, Integer>) SparkShell::pass, DataTypes.IntegerType);
+        spark.udf().register("nap", (UDF1<Integer, Integer>) SparkShell::nap, DataTypes.IntegerType);
         Shell.serve(statement -> {
             String[] words = statement.split(" ", -1);
             switch (words[0]) {
@@ -52,6 +54,11 @@ public final class SparkShell {
             Thread.sleep(20);
         }
         return 1;
+    }
+
+    private static int nap(int millis) throws InterruptedException {
+        Thread.sleep(millis);
+        return 0;
     }
 
     private static void stream(SparkSession spark, String source, String target, String checkpoint)

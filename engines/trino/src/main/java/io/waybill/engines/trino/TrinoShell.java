@@ -1,5 +1,6 @@
 package io.waybill.engines.trino;
 
+import io.trino.metadata.InternalFunctionBundle;
 import io.trino.plugin.iceberg.IcebergPlugin;
 import io.trino.testing.DistributedQueryRunner;
 import io.trino.testing.MaterializedRow;
@@ -17,6 +18,7 @@ public final class TrinoShell {
                 .setWorkerCount(0)
                 .build();
         trino.installPlugin(new IcebergPlugin());
+        trino.addFunctions(InternalFunctionBundle.builder().scalars(Nap.class).build());
         Shell.serve(statement -> trino.execute(statement).getMaterializedRows().stream()
                 .map(MaterializedRow::getFields)
                 .toList());

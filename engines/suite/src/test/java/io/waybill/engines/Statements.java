@@ -1,0 +1,68 @@
+package io.waybill.engines;
+
+import static java.util.stream.Collectors.joining;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+
+/** One engine's MERGEs and DELETEs on its own partition of {@link Orders}, so that they conflict only with upkeep. */
+final class Statements {
+    /** For 30 s, Spark goes on with the table as its last statement left it, and so sees no newer row. */
+    private static final Duration SPARKS_CACHE = Duration.ofSeconds(35);
+
+    final String label;
+    final List<String> losses = new ArrayList<>();
+    volatile int landed;
+
+    private final Engine engine;
+    private final String table;
+    private final int partition;
+    private final Orders orders;
+    private final Random random;
+    private int appendsAtLastStart;
+    private long lastEndNanos;
+
+    Statements(String label, Engine engine, String table, int partition, Orders orders) {
+        this.label = label;
+        this.engine = engine;
+        this.table = table;
+        this.partition = partition;
+        this.orders = orders;
+        this.random = new Random(partition);
+    }
+
+    /** Runs one that sleeps for up to so long after it has chosen its snapshot, and describes it. */
+    String runOne(Duration longestNap) {
+        long start = System.nanoTime();
+        int before = appendsAtLastStart;
+        appendsAtLastStart = orders.acknowledged();
+        boolean mayBeCached = label.startsWith("spark") && before > 0 && start - lastEndNanos < SPARKS_CACHE.toNanos();
+        List<Long> ids = orders.draw(partition, mayBeCached ? before : appendsAtLastStart, random);
+        String list = ids.stream().map(Object::toString).collect(joining(", "));
+        String source = "SELECT id + nap(%d) AS id FROM (%s) ids"
+                .formatted(
+                        random.nextLong(longestNap.toMillis() + 1) / ids.size(),
+                        label.startsWith("spark")
+                                ? "SELECT explode(array(%s)) AS id FROM range(0, 1, 1, 1)".formatted(list)
+                                : "SELECT id FROM UNNEST(ARRAY[%s]) u(id)".formatted(list));
+        boolean merges = random.nextBoolean();
+        String statement = merges
+                ? "MERGE INTO %s t USING (%s) s ON t.part = %d AND t.id IN (%s) AND t.id = s.id WHEN MATCHED THEN UPDATE SET revision = t.revision + 1"
+                        .formatted(table, source, partition, list)
+                : "DELETE FROM %s WHERE part = %d AND id IN (%s) AND id IN (%s)".formatted(table, partition, list, source);
+        String outcome = "landed";
+        try {
+            engine.run(statement);
+            ids.forEach(id -> orders.model.compute(id, (_, revision) -> merges ? revision + 1 : null));
+            landed++;
+        } catch (IllegalStateException e) {
+            outcome = "LOST " + e.getMessage().lines().skip(2).findFirst().orElse("");
+            losses.add(outcome);
+        }
+        lastEndNanos = System.nanoTime();
+        return "%s %s of %.1f s %s"
+                .formatted(label, merges ? "MERGE" : "DELETE", (System.nanoTime() - start) / 1e9, outcome);
+    }
+}

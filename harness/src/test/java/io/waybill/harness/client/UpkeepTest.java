@@ -1,0 +1,299 @@
+package io.waybill.harness.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.waybill.client.WaybillCatalog;
+import io.waybill.harness.operations.Operator;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.UUID;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.MetadataColumns;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.mapping.MappingUtil;
+import org.apache.iceberg.mapping.NameMappingParser;
+import org.apache.iceberg.types.TypeUtil;
+import org.apache.iceberg.types.Types;
+import org.apache.parquet.example.data.Group;
+import org.apache.parquet.example.data.simple.SimpleGroup;
+import org.apache.parquet.hadoop.example.ExampleParquetWriter;
+import org.apache.parquet.io.LocalOutputFile;
+import org.apache.parquet.io.api.Binary;
+import org.apache.parquet.schema.MessageType;
+import org.apache.parquet.schema.MessageTypeParser;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What upkeep does where it cannot simply compact. {@link UpkeepDifferentialTest} has the usual changes. */
+class UpkeepTest extends WithUpkeep {
+    @Test
+    void filesThatACopyWouldChangeAreNamedAndStayWhileTheOthersAreCompacted(@TempDir Path dir) throws Exception {
+        DrawnTable drawn = withSmallFiles("orders", 2);
+        Table table = drawn.table;
+        table.updateSchema().addColumn("wide", Types.LongType.get()).commit();
+        table.updateProperties()
+                .set(TableProperties.DEFAULT_NAME_MAPPING, NameMappingParser.toJson(MappingUtil.create(table.schema())))
+                .commit();
+        List<String> faulty = List.of(
+                imported(table, dir, "int32 wide (INTEGER(32,false))", 1, row -> row.add("wide", (int) 3_000_000_000L)),
+                imported(
+                        table,
+                        dir,
+                        "binary text (STRING)",
+                        1,
+                        row -> row.add("text", Binary.fromConstantByteArray(new byte[] {-1}))),
+                imported(table, dir, "int64 local (TIMESTAMP(NANOS,false))", 1, row -> row.add("local", 1234L)),
+                imported(table, dir, "int32 count", 2, row -> row.add("count", 1)));
+        imported(table, dir, "binary text (STRING)", 1, row -> row.add("text", "a true \uFFFD"));
+
+        assertThat(runUpkeep())
+                .contains("Succeeded", "orders: left alone; " + table.location(), "111 data files into 3");
+
+        assertThat(drawn.files())
+                .hasSize(3 + faulty.size())
+                .map(task -> task.file().location())
+                .containsAll(faulty);
+        var removal = table.newDelete();
+        faulty.forEach(removal::deleteFile);
+        removal.commit();
+        assertThat(drawn.rows())
+                .filteredOn(row -> row.startsWith("[-1, 0, a true \uFFFD, null"))
+                .hasSize(1);
+    }
+
+    @Test
+    void aBrokenTableFailsByItselfAndItsLastRunSaysWhy() throws Exception {
+        DrawnTable broken = withSmallFiles("broken", 2);
+        String missing = broken.files().getFirst().file().location();
+        broken.table.io().deleteFile(missing);
+        DrawnTable sound = withSmallFiles("sound", 2);
+        DrawnTable silent = withSmallFiles("silent", 2);
+        silent.table.updateProperties().remove("waybill.upkeep").commit();
+
+        assertThat(runUpkeep()).contains("Tables to compact: 2.", "Failed");
+
+        assertThat(sound.files()).hasSize(3);
+        assertThat(silent.files()).hasSize(110);
+        assertThat(waybill("upkeep", "status", name.namespace()))
+                .containsPattern("broken .* idle .* failed .*" + missing)
+                .containsPattern("sound +3 +0 +idle .* done +110 data files into 3")
+                .doesNotContain("silent");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void rowsThatARollbackBringsBackWhileTheirFileIsRewrittenStay(int format) throws Exception {
+        DrawnTable drawn = withSmallFiles("orders", format);
+        drawn.deleteByPosition(30, false);
+        long undeleted = drawn.table.currentSnapshot().snapshotId();
+        List<String> rows = drawn.rows();
+        drawn.deleteByPosition(inPartition(drawn, 0), false);
+
+        String printed = runUpkeep(
+                () -> drawn.table.manageSnapshots().rollbackTo(undeleted).commit());
+
+        assertThat(printed).contains(" 1 conflicts");
+        assertThat(drawn.rows()).isEqualTo(rows);
+    }
+
+    @Test
+    void soDoThoseOfAnEqualityDelete() throws Exception {
+        DrawnTable drawn = withSmallFiles("orders", 2);
+        long undeleted = drawn.table.currentSnapshot().snapshotId();
+        List<String> rows = drawn.rows();
+        drawn.upsert("id");
+        drawn.table.newDelete().deleteFile(drawn.files().getLast().file()).commit();
+
+        String printed = runUpkeep(
+                () -> drawn.table.manageSnapshots().rollbackTo(undeleted).commit());
+
+        assertThat(printed).contains(" 1 conflicts");
+        assertThat(drawn.rows()).isEqualTo(rows);
+    }
+
+    @Test
+    void aLateDeleteFileThatAlsoNamesAFileWhichStaysIsCarriedOverWhole() throws Exception {
+        DrawnTable drawn = withSmallFiles("orders", 2);
+        AtomicReference<List<String>> rows = new AtomicReference<>();
+
+        String printed = runUpkeep(() -> {
+            drawn.append(12);
+            drawn.deleteByPosition(inPartition(drawn, 0), true);
+            rows.set(drawn.rows());
+        });
+
+        assertThat(printed).contains("110 data files into 3", "1 delete files removed", " 0 conflicts");
+        assertThat(drawn.rows()).isEqualTo(rows.get());
+    }
+
+    @Test
+    void afterDeletesHaveOvertakenItTwiceTheyWaitForItsCommit() throws Exception {
+        DrawnTable drawn = withSmallFiles("orders", 2);
+        AtomicBoolean insists = new AtomicBoolean();
+        AtomicInteger overtaken = new AtomicInteger();
+        AtomicReference<List<String>> rows = new AtomicReference<>();
+
+        String printed = runUpkeep((attempt, wire) -> {
+            insists.compareAndSet(false, new String(attempt.call().body(), UTF_8).contains("\"insists\":true"));
+            if (attempt.call().isChange() && !insists.get()) {
+                drawn.deleteByPosition(3, false);
+                rows.set(drawn.rows());
+                overtaken.incrementAndGet();
+            }
+            return wire.send(attempt);
+        });
+
+        assertThat(overtaken).hasValue(2);
+        assertThat(printed).contains("done; 110 data files into 3");
+        assertThat(drawn.rows()).isEqualTo(rows.get());
+    }
+
+    @Test
+    void itCoversEveryWarehouse() throws Exception {
+        String warehouse = name.namespace().toString();
+        waybill("warehouse", "create", warehouse, "--location", "s3://" + warehouse);
+        WaybillCatalog other = client(WaybillCatalog.builder(), Map.of("warehouse", warehouse));
+        other.createNamespace(name.namespace());
+        new DrawnTable(other, named("orders"), new Random(1), 2, List.of(FileFormat.PARQUET)).append(105);
+        withSmallFiles("orders", 2);
+
+        assertThat(runUpkeep())
+                .contains(warehouse + "/" + named("orders") + ": done; 105 data files", "orders: done; 110 data files");
+    }
+
+    @Test
+    void aSecondWorkerLeavesALeasedTable() throws Exception {
+        withSmallFiles("orders", 2);
+        FutureTask<String> second = new FutureTask<>(this::runUpkeep);
+
+        assertThat(runUpkeep(second)).contains("110 data files into 3");
+
+        assertThat(second.get()).contains("Tables to compact: 1.").doesNotContain("orders:");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void anErasureRewritesAHealthyTableUntilNoFileHasADeletedRow(int format) throws Exception {
+        DrawnTable drawn = withSmallFiles("orders", format);
+        runUpkeep();
+        drawn.deleteByPosition(inPartition(drawn, 0), false);
+        drawn.upsert("id");
+        List<String> rows = drawn.rows();
+        assertThat(runUpkeep()).contains("Tables to compact: 0.");
+
+        assertThat(waybill("table", "erase", named("orders"))).contains("wait for upkeep", "Set waybill.managed=true");
+        runUpkeep();
+
+        assertThat(waybill("table", "erasure", named("orders"))).contains("are in no file of main");
+        assertThat(drawn.rows()).isEqualTo(rows);
+        assertThat(drawn.table.currentSnapshot().summary())
+                .containsEntry("total-delete-files", "0")
+                .containsEntry("total-records", Integer.toString(rows.size()));
+    }
+
+    @Test
+    void ourClientPausesUpkeepFromAStatementsScanUntilItsCommit() throws Exception {
+        DrawnTable drawn = withSmallFiles("orders", 2);
+        Table table = drawn.table;
+        plan(table, table.schema());
+        assertThat(waybill("upkeep", "status", name.namespace())).contains("idle");
+
+        plan(table, TypeUtil.join(table.schema(), new Schema(MetadataColumns.FILE_PATH, MetadataColumns.ROW_POSITION)));
+        assertThat(waybill("upkeep", "status", name.namespace())).contains("paused until");
+        runUpkeep();
+        assertThat(drawn.files()).hasSize(110);
+
+        drawn.deleteByPosition(5, false);
+        assertThat(runUpkeep()).contains("110 data files into 3");
+    }
+
+    @Test
+    void theCommandsPauseHoldsARoundThatHasAlreadyRewrittenItsFiles() throws Exception {
+        DrawnTable drawn = withSmallFiles("orders", 2);
+        FutureTask<String> upkeep =
+                new FutureTask<>(() -> runUpkeep(() -> waybill("upkeep", "pause", named("orders"))));
+        Thread.startVirtualThread(upkeep);
+
+        await().atMost(Duration.ofMinutes(2))
+                .until(() -> waybill("upkeep", "status", name.namespace()).contains("waiting for a pause to end"));
+        assertThat(drawn.files()).hasSize(110);
+        waybill("upkeep", "resume", named("orders"));
+
+        assertThat(upkeep.get()).contains("110 data files into 3");
+    }
+
+    private DrawnTable withSmallFiles(String table, int format) {
+        DrawnTable drawn = new DrawnTable(writer(), named(table), new Random(1), format, List.of(FileFormat.PARQUET));
+        drawn.append(110);
+        return drawn;
+    }
+
+    private static List<FileScanTask> inPartition(DrawnTable drawn, int part) {
+        return drawn.files().stream()
+                .filter(task -> task.partition().get(0, Integer.class) == part)
+                .toList();
+    }
+
+    private static void plan(Table table, Schema columns) throws IOException {
+        try (var tasks = table.newScan().project(columns).planFiles()) {
+            assertThat(tasks).isNotEmpty();
+        }
+    }
+
+    /** Adds a file of one row without field ids, as another system would write it, and returns its location. */
+    private static String imported(Table table, Path dir, String column, int statedRows, Consumer<Group> filler)
+            throws IOException {
+        MessageType type =
+                MessageTypeParser.parseMessageType("message m { required int64 id; optional " + column + "; }");
+        Path local = dir.resolve(UUID.randomUUID() + ".parquet");
+        try (var writer = ExampleParquetWriter.builder(new LocalOutputFile(local))
+                .withType(type)
+                .build()) {
+            Group row = new SimpleGroup(type).append("id", -1L);
+            filler.accept(row);
+            writer.write(row);
+        }
+        String location =
+                table.locationProvider().newDataLocation(local.getFileName().toString());
+        try (OutputStream out = table.io().newOutputFile(location).create()) {
+            Files.copy(local, out);
+        }
+        DataFile file = DataFiles.builder(table.spec())
+                .withPath(location)
+                .withPartitionPath("part=0")
+                .withFileSizeInBytes(Files.size(local))
+                .withRecordCount(statedRows)
+                .build();
+        table.newAppend().appendFile(file).commit();
+        return location;
+    }
+
+    private static String waybill(Object... words) {
+        return Operator.waybill(Stream.concat(
+                                Stream.of(words),
+                                Stream.of("--uri=" + cluster.uris().getFirst()))
+                        .toArray())
+                .output();
+    }
+}
