@@ -58,8 +58,8 @@ public record Call(
     /** What follows a scheme in the {@code Authorization} header, or empty. */
     public String credentials(String scheme) {
         String header = header("Authorization", "");
-        return header.regionMatches(true, 0, scheme + " ", 0, scheme.length() + 1)
-                ? header.substring(scheme.length()).strip()
+        return header.startsWith(" ", scheme.length()) && header.regionMatches(true, 0, scheme, 0, scheme.length())
+                ? header.substring(scheme.length() + 1).strip()
                 : "";
     }
 

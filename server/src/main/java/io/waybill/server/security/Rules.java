@@ -171,6 +171,10 @@ final class Rules {
     }
 
     private @Nullable Holder holderOf(Principal principal, Level needed, Scope target) {
+        // Most principals hold their grants themselves, and this runs several times for each request.
+        if (allowing(principal.name(), needed, target) != null) {
+            return new Holder(principal.name(), null);
+        }
         for (Holder holder : holdersFor(principal)) {
             if (allowing(holder.name(), needed, target) != null) {
                 return holder;
