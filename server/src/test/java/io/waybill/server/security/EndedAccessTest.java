@@ -74,6 +74,8 @@ class EndedAccessTest {
     @ParameterizedTest
     @CsvSource({"GET /v1/admin/principals, ADMIN, 401", "POST /v1/admin/leader, ADMIN, 401", "POST /v1/t, WRITER, 419"})
     void aTokenThatEndsWhileTheBodyIsOnItsWayGetsNothing(String endpoint, Access callers, int status) {
+        // A login that is slow to get the rules goes by the later of two clocks, which must not be the machine's.
+        now.addAndGet(Duration.ofDays(1).toMillis());
         String token = tokenOf(logIn("admin", SECRET));
 
         assertThat(call(endpoint, callers, token, () -> now.addAndGet(LIFETIME.toMillis())))
