@@ -9,6 +9,7 @@ import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -23,9 +24,17 @@ public final class HaProxy implements AutoCloseable {
     }
 
     HaProxy(int port, List<URI> nodes, Path dir, Map<String, String> tls) throws IOException {
+        this(port, nodes, dir, tls, configFor(nodes, dir));
+    }
+
+    /** For more than three nodes, whose names only this server is asked for. */
+    HaProxy(int port, List<URI> nodes, Path dir, Map<String, String> settings, NameServer dns) throws IOException {
+        this(port, nodes, dir, settings, askingOnly(dns, Path.of(configFor(nodes, dir))));
+    }
+
+    private HaProxy(int port, List<URI> nodes, Path dir, Map<String, String> tls, String config) throws IOException {
         uri = URI.create(nodes.getFirst().getScheme() + "://" + Ports.HOST + ":" + port);
-        ProcessBuilder builder = new ProcessBuilder(
-                        Operator.program("haproxy").toString(), "-db", "-f", configFor(nodes, dir))
+        ProcessBuilder builder = new ProcessBuilder(Operator.program("haproxy").toString(), "-db", "-f", config)
                 .redirectErrorStream(true)
                 .redirectOutput(dir.resolve("haproxy.log").toFile());
         builder.environment().putAll(tls);
@@ -36,6 +45,11 @@ public final class HaProxy implements AutoCloseable {
         process = builder.start();
         await().ignoreException(ConnectException.class)
                 .untilAsserted(() -> new Socket(InetAddress.ofLiteral(Ports.HOST), port).close());
+    }
+
+    private static String askingOnly(NameServer dns, Path config) throws IOException {
+        String text = Files.readString(config).replace("parse-resolv-conf", "nameserver only " + dns.address());
+        return Files.writeString(config, text.replace("libc,", "")).toString();
     }
 
     private static String configFor(List<URI> nodes, Path dir) throws IOException {

@@ -21,6 +21,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
@@ -133,6 +135,27 @@ class HaProxyOwnersTest {
 
         assertThat(reachedBy("GET", TABLE).stream().distinct()).hasSizeGreaterThan(1);
         assertThat(log()).doesNotContain("ALERT");
+    }
+
+    @Test
+    void aNodeWhoseNameAppearsLaterGetsItsTablesWithNoReload() throws Exception {
+        Set<String> named = ConcurrentHashMap.newKeySet();
+        named.addAll(IDS.subList(0, 3));
+        List<URI> uris = IDS.stream()
+                .map(id -> URI.create("http://" + id + ".test:" + PORTS.http(IDS.indexOf(id) + 1)))
+                .toList();
+        try (var dns = new NameServer(id -> named.contains(id) ? InetAddress.ofLiteral(Ports.HOST) : null)) {
+            proxy.close();
+            proxy = new HaProxy(PORTS.spare(0), uris, dir, Map.of("PATIENCE", "1m"), dns);
+            await().atMost(Duration.ofMinutes(1))
+                    .ignoreExceptions()
+                    .untilAsserted(() -> assertThat(reachedBy("GET", TABLE)).doesNotContain("south"));
+
+            named.add("south");
+
+            await().atMost(Duration.ofMinutes(1))
+                    .untilAsserted(() -> assertThat(reachedBy("GET", TABLE)).containsOnly("south"));
+        }
     }
 
     private List<String> reachedBy(String method, String path) throws Exception {

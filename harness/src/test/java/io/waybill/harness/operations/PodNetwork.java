@@ -1,15 +1,10 @@
 package io.waybill.harness.operations;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
 import java.io.Closeable;
 import java.io.IOException;
-import java.net.DatagramPacket;
-import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
-import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
@@ -22,31 +17,26 @@ final class PodNetwork implements AutoCloseable {
     /** The relays cannot read TLS, so they know that request by its size. */
     static final int LARGE = 50_000;
 
-    private static final int DNS_HEADER = 12;
-
     private interface Task {
         void run() throws IOException;
     }
 
-    private final Map<String, Kubelet.Pod> pods;
     private final int port;
-    private final DatagramSocket dns = new DatagramSocket(0, InetAddress.ofLiteral("127.0.0.1"));
+    private final NameServer dns;
     private final Set<String> relayed = new HashSet<>();
     private final Set<Closeable> listeners = ConcurrentHashMap.newKeySet();
     private final AtomicReference<Socket> unanswered = new AtomicReference<>();
 
     PodNetwork(Map<String, Kubelet.Pod> pods, int port) throws IOException {
-        this.pods = pods;
         this.port = port;
-        untilClosed(() -> {
-            while (true) {
-                answerQuery();
-            }
+        this.dns = new NameServer(name -> {
+            Kubelet.Pod pod = pods.get(name);
+            return pod == null ? null : relayTo(pod.address());
         });
     }
 
     String nameserver() {
-        return "127.0.0.1:" + dns.getLocalPort();
+        return dns.address();
     }
 
     void cutTheUnansweredConnection() throws IOException {
@@ -59,27 +49,6 @@ final class PodNetwork implements AutoCloseable {
         for (Closeable listener : listeners) {
             listener.close();
         }
-    }
-
-    /** RFC 1035, section 4.1. */
-    private void answerQuery() throws IOException {
-        byte[] bytes = new byte[512];
-        var packet = new DatagramPacket(bytes, bytes.length);
-        dns.receive(packet);
-        int endOfName = DNS_HEADER;
-        while (bytes[endOfName] != 0) {
-            endOfName += bytes[endOfName] + 1;
-        }
-        ByteBuffer message = ByteBuffer.wrap(bytes).position(endOfName + 5);
-        Kubelet.Pod pod = pods.get(new String(bytes, DNS_HEADER + 1, bytes[DNS_HEADER], US_ASCII));
-        boolean found = pod != null && message.getShort(endOfName + 1) == 1;
-        message.putShort(2, (short) 0x8180).putShort(6, (short) (found ? 1 : 0)).putInt(8, 0);
-        if (found) {
-            // The question's name, type A and class IN, a second to live, and four bytes.
-            message.putShort((short) 0xc00c).putInt(0x0001_0001).putInt(1).putShort((short) 4);
-            message.put(relayTo(pod.address()).getAddress());
-        }
-        dns.send(new DatagramPacket(bytes, message.position(), packet.getSocketAddress()));
     }
 
     private InetAddress relayTo(String pod) throws IOException {

@@ -57,10 +57,11 @@ record Policy(RuleBook rules, RuleEditor editor, Service catalog) implements Ser
 
     /** Every writer's commit has a proviso, and must not wait for the log because of one that cannot concern it. */
     private static boolean mayRefuse(Request request, Clearance clearance) {
-        return !clearance.provisos().isEmpty() && clearance.provisos().values().stream()
-                .anyMatch(proviso -> proviso != Clearance.Proviso.KEEPS_PROTECTION
-                        || request.operation() == Operation.RENAME_TABLE
-                        || Bytes.indexOf(request.body(), PROPERTIES) >= 0);
+        return !clearance.provisos().isEmpty()
+                && clearance.provisos().values().stream()
+                        .anyMatch(proviso -> proviso != Clearance.Proviso.KEEPS_PROTECTION
+                                || request.operation() == Operation.RENAME_TABLE
+                                || Bytes.indexOf(request.body(), PROPERTIES) >= 0);
     }
 
     /** A read can wait for seconds, so it is checked again: it must not show what came after a revocation. */
