@@ -162,6 +162,7 @@ Each page records one decision: the problem, the options with their numbers, and
 
 ## Speed and its measurement
 
+- [Speed that we decided against](decided-against.md)
 - [Counting a node's work by kind of request](counting-work.md)
 - [A benchmark that cannot be fooled](referee.md)
 - [A load generator that shares its cores with the system](load-generator.md)
