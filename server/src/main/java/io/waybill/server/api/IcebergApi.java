@@ -4,6 +4,7 @@ import static com.google.common.base.Strings.emptyToNull;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.vertx.core.http.HttpHeaders;
 import io.waybill.catalog.Caller;
 import io.waybill.catalog.Clearance;
 import io.waybill.catalog.Deadline;
@@ -39,6 +40,14 @@ public final class IcebergApi {
     private static final String TABLE = NAMESPACE + "/tables/{table}";
     private static final String VIEW = NAMESPACE + "/views/{view}";
     private static final int MAX_CLIENT_LENGTH = 200;
+
+    /** The headers that the catalog gets as parameters, by names that are hashed once. */
+    private static final List<Map.Entry<CharSequence, String>> PASSED_ON = List.of(
+            Map.entry(HttpHeaders.IF_NONE_MATCH, "if-none-match"),
+            Map.entry(HttpHeaders.createOptimized(Headers.HELD), "held"),
+            Map.entry(HttpHeaders.createOptimized(Headers.INTENT), "intent"),
+            Map.entry(HttpHeaders.createOptimized(Headers.TIMEOUT), Deadline.TIMEOUT),
+            Map.entry(HttpHeaders.createOptimized(Headers.SPENT), Deadline.SPENT));
 
     private final Service catalog;
     private final Supplier<CompletableFuture<UUID>> spareKeys;
@@ -185,25 +194,11 @@ public final class IcebergApi {
         // The query cannot say which warehouse is meant.
         parameters.compute(
                 Request.PREFIX, (_, _) -> emptyToNull(call.warehouse().prefix()));
-        String version = call.header("If-None-Match");
-        if (version != null) {
-            parameters.put("if-none-match", version);
-        }
-        String held = call.header(Headers.HELD);
-        if (held != null) {
-            parameters.put("held", held);
-        }
-        String intent = call.header(Headers.INTENT);
-        if (intent != null) {
-            parameters.put("intent", intent);
-        }
-        String timeout = call.header(Headers.TIMEOUT);
-        if (timeout != null) {
-            parameters.put(Deadline.TIMEOUT, timeout);
-        }
-        String spent = call.header(Headers.SPENT);
-        if (spent != null) {
-            parameters.put(Deadline.SPENT, spent);
+        for (Map.Entry<CharSequence, String> passed : PASSED_ON) {
+            String value = call.headers().get(passed.getKey());
+            if (value != null) {
+                parameters.put(passed.getValue(), value);
+            }
         }
         String library = ClientLibrary.of(call.headers());
         if (library != null) {

@@ -31,7 +31,8 @@ public record CatalogBackend(
 
     @Override
     public Work workOf(Request request) {
-        if (Loads.serves(request) && Threads.loop() instanceof Executor loop) {
+        Executor loop = Loads.serves(request) ? Threads.loop() : null;
+        if (loop != null) {
             return means -> new Loads(ledger, means, load -> Effort.during(means, () -> catalog.apply(load)))
                     .serve(request, loop);
         }

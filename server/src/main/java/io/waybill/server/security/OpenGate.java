@@ -19,6 +19,9 @@ import java.util.concurrent.CompletableFuture;
 public final class OpenGate implements Gate {
     private final Set<String> hosts;
 
+    /** Nearly all requests name the same host, which then need not be parsed. */
+    private volatile String lastAdmitted = "localhost";
+
     /** @param hosts the names under which this node may be called, apart from localhost and IP addresses */
     public OpenGate(Collection<String> hosts) {
         this.hosts = hosts.stream().map(host -> host.toLowerCase(Locale.ROOT)).collect(toUnmodifiableSet());
@@ -28,7 +31,7 @@ public final class OpenGate implements Gate {
     public CompletableFuture<Principal> admit(Route route, Call call) {
         // A site can point its own name at this address, and then its pages count as the same origin.
         String host = call.header("Host", "localhost");
-        if (!isOurs(host)) {
+        if (!host.equals(lastAdmitted) && !isOurs(host)) {
             Rejection refusal =
                     refusal("requests for the host '%s' unless http.allowed-hosts names it".formatted(host));
             // A node with another list may have applied this change, and a 403 would have its files deleted.
@@ -37,6 +40,9 @@ public final class OpenGate implements Gate {
                             Problem.OUTCOME_UNKNOWN,
                             refusal.reason() + ". This node changed nothing, but another may have")
                     : refusal;
+        }
+        if (!host.equals(lastAdmitted)) {
+            lastAdmitted = host;
         }
         String origin = call.header("Origin");
         if (origin != null && !origin.endsWith("://" + host)) {
