@@ -64,10 +64,12 @@ class LoadsTest extends OnOneTable {
         table.newAppend().appendFile(Lake.file(table)).commit();
 
         assertThat(TestCatalog.metadata(load(Map.of()).join()).refs()).hasSize(1);
-        assertThat(TestCatalog.metadata(load(Map.of("library", "Apache Iceberg 1.9.2")).join())
+        assertThat(TestCatalog.metadata(
+                                load(Map.of("library", "Apache Iceberg 1.9.2")).join())
                         .refs())
                 .hasSize(2);
-        assertThat(TestCatalog.metadata(load(Map.of("snapshots", "refs")).join()).snapshots())
+        assertThat(TestCatalog.metadata(load(Map.of("snapshots", "refs")).join())
+                        .snapshots())
                 .hasSize(1);
         assertThat(TestCatalog.metadata(load(Map.of()).join()).snapshots()).hasSize(2);
     }
@@ -80,6 +82,7 @@ class LoadsTest extends OnOneTable {
                     Thread.startVirtualThread(task);
                 },
                 node::handle);
-        return loads.serve(catalog.request(Operation.LOAD_TABLE, NAME.name(), "").with(parameters), Runnable::run);
+        return loads.serve(
+                catalog.request(Operation.LOAD_TABLE, NAME.name(), "").with(parameters), Runnable::run);
     }
 }

@@ -10,7 +10,9 @@ import io.waybill.catalog.events.Events;
 import io.waybill.catalog.keys.KeySpace;
 import io.waybill.catalog.keys.OpenedKeys;
 import io.waybill.catalog.warehouses.WarehouseLedger;
+import io.waybill.ledger.Family;
 import io.waybill.ledger.Ledger;
+import io.waybill.ledger.Rows;
 import io.waybill.ledger.UnavailableException;
 import io.waybill.protocol.Keys;
 import io.waybill.protocol.Problem;
@@ -42,6 +44,8 @@ public final class OpenAccess implements AccessControl {
             "This node has had no majority since it started, so it cannot tell whether the cluster has authentication."
                     + " Stop it and use 'backup salvage', or start it with auth.off=true";
 
+    private static final int FAMILY_OF_SECURED = Family.of(RuleRows.SECURED);
+
     private record ReadRules(String version, Rules rules) {}
 
     private final Ledger ledger;
@@ -52,6 +56,7 @@ public final class OpenAccess implements AccessControl {
     private volatile boolean foundOpen;
     private volatile @Nullable ReadRules lastRead;
     private volatile boolean shut;
+    private volatile long stampWhenOpen = Rows.NO_STAMP;
 
     /**
      * @param forced whether to serve even a cluster that has had authentication
@@ -198,9 +203,21 @@ public final class OpenAccess implements AccessControl {
                 });
     }
 
+    /** Every request asks, so the row is read again only when its family has changed. */
+    private boolean lacksSecuredRow() {
+        Rows rows = ledger.rows();
+        long stamp = rows.stamp(FAMILY_OF_SECURED);
+        if (stamp == stampWhenOpen && stamp != Rows.NO_STAMP) {
+            return true;
+        }
+        boolean lacks = rows.get(RuleRows.SECURED) == null;
+        stampWhenOpen = lacks ? stamp : Rows.NO_STAMP;
+        return lacks;
+    }
+
     /** An empty or old disk does not show whether the cluster is open. */
     private CompletableFuture<Void> knownOpen() {
-        return foundOpen && !shut && (forced || ledger.rows().get(RuleRows.SECURED) == null)
+        return foundOpen && !shut && (forced || lacksSecuredRow())
                 ? completedFuture(null)
                 : ledger.sync().thenComposeAsync(_ -> agreeWithCluster(), Threads.VIRTUAL);
     }
