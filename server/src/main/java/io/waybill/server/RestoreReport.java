@@ -35,9 +35,7 @@ public final class RestoreReport implements Restore.Observer {
     public void restored(Rows rows, long timeMillis) {
         lostFrom = Instant.ofEpochMilli(timeMillis);
         lostUntil = Instant.ofEpochMilli(Math.max(timeMillis, System.currentTimeMillis()));
-        tables = changed.in(rows, timeMillis).stream()
-                .map(TableIdentifier::toString)
-                .toList();
+        tables = changed.inAll(rows, timeMillis);
     }
 
     /** Warns of the tables that a node, just restored from any source, will refuse for their location. */

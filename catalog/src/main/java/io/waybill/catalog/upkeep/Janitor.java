@@ -2,6 +2,7 @@ package io.waybill.catalog.upkeep;
 
 import static java.util.stream.Collectors.groupingBy;
 
+import io.waybill.tables.files.Room;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.waybill.catalog.Platform;
@@ -80,6 +81,7 @@ public final class Janitor {
     private final Platform platform;
     private final PacedStorage storage;
     private final CollectionReport report;
+    private final Room looks;
     private volatile long nextGarbageMillis;
     private volatile boolean hasEnteredViews;
 
@@ -96,6 +98,7 @@ public final class Janitor {
         this.warehouse = warehouse;
         this.expirer = new Expirer(ledger, pipeline);
         this.checks = checks;
+        this.looks = new Room(warehouse.caches(), "looks", LOOKS_AT_ONCE);
         this.storage = new PacedStorage(
                 warehouse, new RequestBudget(platform, settings.collectorRequests())::spend, settings.hidesRetries());
         this.deleter = new Deleter(ledger, pipeline, warehouse, storage);
@@ -146,7 +149,7 @@ public final class Janitor {
                         collector.tables(owns),
                         LOOKS_AT_ONCE,
                         owns,
-                        table -> attempt(() -> collector.collect(table, owns)));
+                        table -> attempt(() -> collect(table, owns)));
         }
     }
 
@@ -156,6 +159,15 @@ public final class Janitor {
      */
     private void checkTables(Predicate<TableIdentifier> owns) {
         drain(checks.unchecked(), SEARCHES_AT_ONCE, owns, checks::checkInBackground);
+    }
+
+    private void collect(Changed table, Predicate<TableIdentifier> owns) {
+        looks.take(1);
+        try {
+            collector.collect(table, owns);
+        } finally {
+            looks.giveBack(1);
+        }
     }
 
     /** Works on a few tables at once, so that a slow one holds up no other. */

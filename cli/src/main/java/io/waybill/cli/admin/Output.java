@@ -43,7 +43,12 @@ class Output {
 
     /** Prints a table of nodes, with a last column for their zones if any has one. */
     void nodeTable(JsonNode nodes, String... fields) {
-        table(nodes, nodes.findValue("zone") == null ? fields : ObjectArrays.concat(fields, "zone"));
+        tableWithAny("zone", nodes, fields);
+    }
+
+    /** Prints a table with a last column that is left out if no row has it. */
+    void tableWithAny(String last, JsonNode rows, String... fields) {
+        table(rows, rows.findValue(last) == null ? fields : ObjectArrays.concat(fields, last));
     }
 
     /** Prints a result that people read as a line of totals, and a table if it has rows. */

@@ -2,6 +2,8 @@ package io.waybill.cli.admin;
 
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.base.Suppliers;
+import java.util.function.Supplier;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -89,12 +91,18 @@ public final class TableCommands {
     @Command(description = "Show the busiest tables of the last minute.")
     void top(@Mixin Remote remote) {
         ArrayNode rows = Output.object().arrayNode();
-        for (JsonNode table : remote.client().get("/v1/admin/overview").path("tables")) {
+        NodeClient client = remote.client();
+        Supplier<Map<String, String>> warehouses = Suppliers.memoize(() -> WarehouseCommands.namesByPrefix(client));
+        for (JsonNode table : client.get("/v1/admin/overview").path("tables")) {
+            String prefix = table.path("prefix").asText();
             ObjectNode row = rows.addObject().put("table", Names.ofTable(table));
+            if (!prefix.isEmpty()) {
+                row.put("warehouse", warehouses.get().getOrDefault(prefix, prefix));
+            }
             row.setAll((ObjectNode) table.path("tally"));
             row.set("writers", table.path("writers"));
         }
-        remote.table(rows, "table", "commits", "conflicts", "replays", "longest-wait-ms");
+        remote.tableWithAny("warehouse", rows, "table", "commits", "conflicts", "replays", "longest-wait-ms");
     }
 
     @Command(description = "Rank tables by the upkeep that they need, worst first, and name each remedy.")

@@ -1,5 +1,7 @@
 package io.waybill.cli.admin;
 
+import static java.util.stream.Collectors.toMap;
+import io.waybill.cli.NodeClient;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Maps;
 import io.waybill.cli.Failure;
@@ -22,7 +24,7 @@ import picocli.CommandLine.Parameters;
         name = "warehouse",
         description = "List or change the warehouses, each with its own names, storage and grants.")
 public final class WarehouseCommands {
-    static final String WAREHOUSES = "/v1/admin/warehouses";
+    private static final String WAREHOUSES = "/v1/admin/warehouses";
 
     /** A warehouse's settings, which are named as a node's are. */
     static final class Settings {
@@ -55,6 +57,13 @@ public final class WarehouseCommands {
         }
     }
 
+    static Map<String, String> namesByPrefix(NodeClient client) {
+        return client.get(WAREHOUSES)
+                .path("warehouses")
+                .valueStream()
+                .collect(toMap(it -> it.path("prefix").asText(), it -> it.path("name").asText()));
+    }
+
     @Command(description = "List the warehouses in which you have a grant. With --json, also the settings of yours.")
     void list(@Mixin Remote remote) {
         remote.table(remote.client().get(WAREHOUSES).path("warehouses"), "name", "location", "prefix");
@@ -84,7 +93,7 @@ public final class WarehouseCommands {
             @Mixin Settings settings,
             @Option(names = "--unset", paramLabel = "KEY", description = "A setting to remove.") @Nullable
                     List<String> unset) {
-        List<String> removals = unset == null ? new ArrayList<>() : unset;
+        List<String> removals = unset == null ? List.of() : unset;
         remote.patientClient()
                 .post(WAREHOUSES + Names.segment(name), Map.of("updates", settings.all(), "removals", removals));
         remote.done("Altered the warehouse " + name + ".");

@@ -78,6 +78,28 @@ class ConsoleTest {
     }
 
     @Test
+    void aWarehouseThatIsChosenStaysChosenAndShowsOnlyItsOwnTables() throws IOException {
+        new Operator(cluster.uris().getFirst()).json("warehouse", "create", "sales", "--location", "s3://sales");
+        try (RESTCatalog catalog = new RESTCatalog()) {
+            var properties = new HashMap<>(cluster.clientProperties());
+            properties.put("warehouse", "sales");
+            catalog.initialize("sales", properties);
+            catalog.createNamespace(Namespace.of("shop"));
+            catalog.createTable(TableIdentifier.of("shop", "orders"), new Schema()).updateProperties().set("a", "b").commit();
+        }
+        browser.reloadAfter("").awaitText("sales/shop.orders");
+
+        browser.follow("Tables").awaitState("Loaded");
+        assertThat(browser.text()).doesNotContain("shop");
+        browser.run("""
+                const choice = document.querySelector('#warehouse');
+                choice.selectedIndex = 1;
+                choice.dispatchEvent(new Event('change'));""");
+        browser.awaitText("shop.orders");
+        browser.follow("shop.orders").awaitText("s3://sales/shop/orders");
+    }
+
+    @Test
     void aStorageOutageShows() {
         cluster.blob().pause();
         try {

@@ -1,5 +1,6 @@
 package io.waybill.server.metrics;
 
+import io.waybill.protocol.WarehouseId;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.EvictingQueue;
 import io.waybill.catalog.Caller;
@@ -56,9 +57,10 @@ final class HotTables {
         }
     }
 
-    private record Pair(Namespace namespace, String table, String writer) {
+    private record Pair(WarehouseId warehouse, Namespace namespace, String table, String writer) {
         StarvingWriter with(Streak streak, long nowNanos) {
             return new StarvingWriter(
+ warehouse.prefix(),
                     List.of(namespace.levels()),
                     table,
                     writer,
@@ -69,6 +71,7 @@ final class HotTables {
 
         TableActivity with(Tally tally) {
             return new TableActivity(
+ warehouse.prefix(),
                     List.of(namespace.levels()), table, tally, List.of(new TableActivity.Writer(writer, tally)));
         }
     }
@@ -86,11 +89,11 @@ final class HotTables {
     long record(Request request, Outcome outcome, long startNanos, long endNanos) {
         String writer = nameOf(request.caller());
         if (request.operation() == Operation.COMMIT_TABLE || request.operation() == Operation.APPEND) {
-            return record(new Pair(request.namespace(), request.name(), writer), outcome, startNanos, endNanos);
+            return record(new Pair(request.warehouse(), request.namespace(), request.name(), writer), outcome, startNanos, endNanos);
         }
         long waited = 0;
         for (TableIdentifier table : NamedScopes.tablesChangedBy(request.body())) {
-            Pair pair = new Pair(table.namespace(), table.name(), writer);
+            Pair pair = new Pair(request.warehouse(), table.namespace(), table.name(), writer);
             waited = Math.max(waited, record(pair, outcome, startNanos, endNanos));
         }
         return waited;

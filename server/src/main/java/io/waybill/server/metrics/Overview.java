@@ -171,7 +171,7 @@ public final class Overview {
     private List<StarvingWriter> starving() {
         return StarvingWriter.worst(metrics.starvingWriters()
                 .filter(it ->
-                        owns.test(TableIdentifier.of(Namespace.of(it.namespace().toArray(String[]::new)), it.name()))));
+                        owns.test(it.route())));
     }
 
     private View view() {

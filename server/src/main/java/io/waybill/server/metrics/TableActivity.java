@@ -3,15 +3,24 @@ package io.waybill.server.metrics;
 import static java.util.Comparator.comparingLong;
 import static java.util.stream.Collectors.groupingBy;
 
+import static com.google.common.base.Strings.nullToEmpty;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** The commits to one table, in all and by writer. */
-record TableActivity(List<String> namespace, String name, Tally tally, List<Writer> writers) {
+/**
+ * The commits to one table, in all and by writer.
+ *
+ * @param prefix its warehouse's. A node of 0.5.0 sends none
+ */
+record TableActivity(String prefix, List<String> namespace, String name, Tally tally, List<Writer> writers) {
     private static final int TABLES_KEPT = 20;
     private static final int WRITERS_KEPT = 50;
     private static final int QUIET_TABLES_KEPT = 10;
     private static final int LONG_WAIT_MS = 1000;
+
+    TableActivity {
+ prefix = nullToEmpty(prefix);
+}
 
     record Writer(String name, Tally tally) {}
 
@@ -21,7 +30,7 @@ record TableActivity(List<String> namespace, String name, Tally tally, List<Writ
      */
     static List<TableActivity> busiest(Stream<TableActivity> parts) {
         List<TableActivity> all =
-                parts.collect(groupingBy(part -> List.of(part.namespace, part.name))).values().stream()
+                parts.collect(groupingBy(part -> List.of(part.prefix, part.namespace, part.name))).values().stream()
                         .map(TableActivity::sum)
                         .sorted(comparingLong(table -> -table.tally.attempts()))
                         .toList();
@@ -51,7 +60,7 @@ record TableActivity(List<String> namespace, String name, Tally tally, List<Writ
                         .toList();
         TableActivity first = parts.getFirst();
         return new TableActivity(
-                first.namespace, first.name, total(parts.stream().map(TableActivity::tally)), writers);
+                first.prefix, first.namespace, first.name, total(parts.stream().map(TableActivity::tally)), writers);
     }
 
     private static Tally total(Stream<Tally> tallies) {

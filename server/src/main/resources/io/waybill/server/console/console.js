@@ -2,7 +2,7 @@
 import { health } from "./health.js";
 import { key } from "./key.js";
 import { overview } from "./overview.js";
-import { h, knownMembers, millis, nodeLink, Problem, time } from "./page.js";
+import { addressOf, get, h, knownMembers, millis, nodeLink, prefix, Problem, time, warehouses } from "./page.js";
 import { redraw } from "./redraw.js";
 import { table } from "./table.js";
 import { tables } from "./tables.js";
@@ -29,10 +29,23 @@ function open() {
   visit = { route, hash: location.hash, view: VIEWS.get(route.view) ?? overview, gaps: [] };
   for (const tab of document.querySelectorAll("nav a")) {
     tab.classList.toggle("current", tab.dataset.view.split(" ").includes(visit.view.name));
+    tab.href = addressOf(tab.dataset.view === "overview" ? {} : { view: tab.dataset.view.split(" ")[0] });
   }
   $("#search input").value = route.q ?? "";
   $("main").replaceChildren();
   load();
+  offerWarehouses();
+}
+
+/** A cluster with one warehouse shows no choice. Neither does a failure, which the view reports. */
+async function offerWarehouses() {
+  const { warehouses: all = [] } = await get("/v1/admin/warehouses").catch(() => ({}));
+  warehouses.clear();
+  all.forEach((warehouse) => warehouses.set(warehouse.prefix, warehouse.name));
+  const choice = $("#warehouse");
+  choice.replaceChildren(...all.map((warehouse) => h("option", { value: warehouse.prefix }, warehouse.name)));
+  choice.value = prefix();
+  choice.hidden = !all.some((warehouse) => warehouse.prefix);
 }
 
 async function load() {
@@ -108,7 +121,11 @@ function onSubmit(form, action) {
   });
 }
 
-const goTo = (route) => history.pushState(null, "", "#" + new URLSearchParams(route));
+const goTo = (route) => history.pushState(null, "", addressOf(route));
+$("#warehouse").addEventListener("change", (event) => {
+  goTo({ view: visit.view === health ? "health" : "tables", prefix: event.target.value });
+  open();
+});
 onSubmit("#search", (q) => goTo({ view: "tables", q }));
 onSubmit("#lookup", (key) => goTo({ view: "key", key }));
 onSubmit("#sign-in", (token) => {

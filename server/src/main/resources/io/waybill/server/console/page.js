@@ -14,6 +14,17 @@ function fill(element, attributes, children) {
   return element;
 }
 
+/** The prefix of the warehouse that the address names. The first one's is empty. */
+export const prefix = () => new URLSearchParams(location.hash.slice(1)).get("prefix") ?? "";
+
+/** The names of the warehouses that the user may see, by prefix. */
+export const warehouses = new Map();
+
+/** A route stays in the present warehouse unless it names its own. */
+export function addressOf({ prefix: chosen = prefix(), ...route }) {
+  return "#" + new URLSearchParams(chosen ? { ...route, prefix: chosen } : route);
+}
+
 export const card = (title, note, ...body) =>
   h("section", { class: "card", "data-key": title }, h("h2", {}, title, h("small", {}, note)), ...body);
 
@@ -25,7 +36,7 @@ export const pager = (...links) => h("p", { class: "pager" }, links.filter(Boole
 export const sum = (items, value) => items.reduce((total, item) => total + value(item), 0);
 export const pill = (text, tone) => h("span", { class: `pill ${tone}` }, text);
 export const code = (text) => h("code", {}, text ?? "–");
-export const link = (route, text) => h("a", { href: "#" + new URLSearchParams(route) }, text);
+export const link = (route, text) => h("a", { href: addressOf(route) }, text);
 export const count = (n) => (n == null ? "–" : Math.round(Number(n)).toLocaleString("en"));
 export const time = (ms) => new Date(Number(ms)).toJSON()?.replace("T", " ").replace(/\.\d+Z$/, " UTC") ?? `${ms} ms`;
 
@@ -50,7 +61,8 @@ export const visible = (name) => name.replace(/(?! )[\p{Cc}\p{Cf}\p{Z}]|^ | $|(?
 /** As the command line spells it, with a backslash before each dot or backslash within a level. */
 export const fullName = (table) => [...table.namespace, table.name].map((level) => visible(level.replace(/[.\\]/g, "\\$&"))).join(".");
 export const tableLink = (table, more = {}) =>
-  link({ view: "table", namespace: table.namespace.join("\x1f"), name: table.name, ...more }, fullName(table));
+  link({ view: "table", namespace: table.namespace.join("\x1f"), name: table.name, prefix: table.prefix, ...more },
+    (table.prefix ? `${warehouses.get(table.prefix) ?? table.prefix}/` : "") + fullName(table));
 
 /** A path with those of the parameters that have a value. */
 export const withQuery = (path, parameters) =>
@@ -85,7 +97,8 @@ export function segment(name) {
 export async function get(path, seconds = 30) {
   const token = sessionStorage.getItem("token");
   if (token && !/^[!-~]{1,8000}$/.test(token)) throw new Problem("That is not a token.", 401);
-  const headers = token ? { Authorization: `Bearer ${token}` } : {};
+  if (!/^(w-[0-9a-f]{16})?$/.test(prefix())) throw new Problem("This address names no warehouse.", 404);
+  const headers = { ...(token && { Authorization: `Bearer ${token}` }), ...(prefix() && { "Waybill-Prefix": prefix() }) };
   let response, text;
   try {
     response = await fetch(path, { headers, signal: AbortSignal.timeout(seconds * 1000) });

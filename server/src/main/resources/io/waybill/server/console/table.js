@@ -1,6 +1,6 @@
 import { findingPill } from "./health.js";
 import { starvingWriters, unheard, writers } from "./overview.js";
-import { bytes, card, code, count, facts, get, getOverview, grid, h, link, pager, pair, pill, Problem, segment, tile, tiles, time, visible, withQuery } from "./page.js";
+import { bytes, card, code, count, facts, get, getOverview, grid, h, link, pager, pair, pill, prefix, Problem, segment, tile, tiles, time, visible, withQuery } from "./page.js";
 import { trail } from "./tables.js";
 
 const PAGE = 100;
@@ -24,7 +24,7 @@ export async function table(route, gaps) {
     getOverview(5).catch((error) => (error.status === 403 ? null : lacking("The writers")(error))),
   ]);
   gaps.push(...unheard(cluster?.nodes ?? []));
-  const isThis = (other) => other.name === name && other.namespace.join("\x1f") === namespace;
+  const isThis = (other) => (other.prefix ?? "") === prefix() && other.name === name && other.namespace.join("\x1f") === namespace;
   const activity = cluster?.tables.find(isThis);
   const total = (field) => (currentId == null ? 0 : current?.summary?.[`total-${field}`]);
   return [

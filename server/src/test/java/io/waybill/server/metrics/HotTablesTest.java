@@ -59,7 +59,7 @@ class HotTablesTest {
 
         record("t", "merge", Outcome.CONFLICT, 22_000, 22_010);
         assertThat(tables.starving(MILLISECONDS.toNanos(23_000)))
-                .containsExactly(new StarvingWriter(List.of("a"), "t", "merge", 3, 23_000, 990));
+                .containsExactly(new StarvingWriter("", List.of("a"), "t", "merge", 3, 23_000, 990));
 
         record("t", "merge", Outcome.OK, 40_000, 40_010);
         tables.endSlice();

@@ -32,7 +32,7 @@ final class Pool {
     private final Target target;
     private final SequencedSet<Connection> idle = new LinkedHashSet<>();
     private final SequencedSet<Exchange> waiting = new LinkedHashSet<>();
-    private final Future<?> sweeps;
+    private boolean isSweepDue;
     private int open;
     private int opened;
     private boolean hasSeveralAddresses;
@@ -55,7 +55,6 @@ final class Pool {
     Pool(EventLoop loop, Target target) {
         this.loop = loop;
         this.target = target;
-        this.sweeps = loop.scheduleWithFixedDelay(this::closeIdle, 1, 1, SECONDS);
     }
 
     void send(Exchange exchange) {
@@ -76,7 +75,6 @@ final class Pool {
     /** Lets the exchanges that have begun finish. */
     void close() {
         closed = true;
-        sweeps.cancel(false);
         closeIdle();
     }
 
@@ -108,6 +106,17 @@ final class Pool {
     private void closeIdle() {
         while (!idle.isEmpty() && (closed || idle.getFirst().idleNanos() > MAX_IDLE_NANOS)) {
             idle.removeFirst().close();
+        }
+        // A pool without connections sets no timer, since a node may have those of a thousand idle warehouses.
+        if (!idle.isEmpty() && !isSweepDue) {
+            isSweepDue = true;
+            var _ = loop.schedule(
+                    () -> {
+                        isSweepDue = false;
+                        closeIdle();
+                    },
+                    1,
+                    SECONDS);
         }
     }
 

@@ -77,11 +77,11 @@ public final class Warehouse {
     private final AtomicInteger passesOwed = new AtomicInteger();
 
     // Apart, so that one table's long history does not hold up the commits of others.
-    private final Semaphore roomForSmallFiles = new Semaphore(WRITING_KILOBYTES, true);
-    private final Semaphore roomForLargeFiles = new Semaphore(WRITING_KILOBYTES, true);
+    private final Room roomForSmallFiles;
+    private final Room roomForLargeFiles;
 
     // Not from a request's reservation, or a wrong guess could get the request refused.
-    private final Semaphore roomForPrefetches = new Semaphore(WRITING_KILOBYTES / 2);
+    private final Room roomForPrefetches;
 
     private record Write(long number, CompletableFuture<Void> done) {}
 
@@ -99,6 +99,9 @@ public final class Warehouse {
             BooleanSupplier mayDelete,
             SharedCaches caches) {
         this.caches = caches;
+        this.roomForSmallFiles = new Room(caches, "small files", WRITING_KILOBYTES);
+        this.roomForLargeFiles = new Room(caches, "large files", WRITING_KILOBYTES);
+        this.roomForPrefetches = new Room(caches, "prefetches", WRITING_KILOBYTES / 2);
         this.ownFolders = Stream.concat(roots.stream(), archives.stream())
                 .map(root -> LocationUtil.stripTrailingSlash(root) + "/_waybill")
                 .toList();
@@ -497,10 +500,10 @@ public final class Warehouse {
     public @Nullable Prefetch prefetch(String location, int length) {
         // The FileIO has a copy too.
         int kilobytes = 2 * Math.ceilDiv(length, 1024);
-        if (!contains(location) || !roomForPrefetches.tryAcquire(kilobytes)) {
+        if (!contains(location) || !roomForPrefetches.tryTake(kilobytes)) {
             return null;
         }
-        return new Prefetch(beginRead(location, length), () -> roomForPrefetches.release(kilobytes));
+        return new Prefetch(beginRead(location, length), () -> roomForPrefetches.giveBack(kilobytes));
     }
 
     private CompletableFuture<byte @Nullable []> beginRead(String location, int length) {
@@ -585,10 +588,9 @@ public final class Warehouse {
         int kilobytes = Ints.saturatedCast(content.length() >> 10);
         if (io instanceof AsyncFileIO async
                 && content.length() <= Content.PIECE_BYTES
-                && !roomForSmallFiles.hasQueuedThreads()
-                && roomForSmallFiles.tryAcquire(kilobytes)) {
+                && roomForSmallFiles.tryTake(kilobytes)) {
             return asked(location, it -> async.beginWrite(it, content.bytes()))
-                    .whenComplete((_, _) -> roomForSmallFiles.release(kilobytes));
+                    .whenComplete((_, _) -> roomForSmallFiles.giveBack(kilobytes));
         }
         return null;
     }
@@ -610,9 +612,9 @@ public final class Warehouse {
 
     /** A FileIO copies what it is given, so files wait here, as shared chunks, until there is room for the copy. */
     private void store(String location, Content content) {
-        Semaphore room = content.length() < LARGE_FILE_BYTES ? roomForSmallFiles : roomForLargeFiles;
-        int kilobytes = (int) Math.min(content.length() >> 10, WRITING_KILOBYTES);
-        room.acquireUninterruptibly(kilobytes);
+        Room room = content.length() < LARGE_FILE_BYTES ? roomForSmallFiles : roomForLargeFiles;
+        long kilobytes = content.length() >> 10;
+        room.take(kilobytes);
         try (OutputStream out = io.newOutputFile(location).createOrOverwrite()) {
             if (content.length() <= Content.PIECE_BYTES) {
                 out.write(content.bytes());
@@ -624,7 +626,7 @@ public final class Warehouse {
         } catch (IOException | RuntimeException e) {
             throw new StorageException(location, e);
         } finally {
-            room.release(kilobytes);
+            room.giveBack(kilobytes);
         }
     }
 

@@ -1,0 +1,39 @@
+package io.waybill.server.warehouses;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.waybill.ledger.Ledger;
+import io.waybill.ledger.memory.MemoryLedger;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class SecretsTest {
+    private static final String SECRET = "storage.s3.secret-access-key";
+
+    private final Secrets old = new Secrets(List.of("old"));
+    private final Secrets both = new Secrets(List.of("new", "old"));
+    private final Secrets onlyNew = new Secrets(List.of("new"));
+
+    @Test
+    void aKeyIsReplacedByWayOfNodesThatHaveBoth() {
+        String stored = old.stored(SECRET, "hunter2");
+        String again = both.stored(SECRET, both.inTheClear(SECRET, stored));
+
+        assertThat(stored).doesNotContain("hunter2");
+        assertThat(onlyNew.inTheClear(SECRET, again)).isEqualTo("hunter2");
+        assertThatThrownBy(() -> onlyNew.inTheClear(SECRET, stored)).hasMessageContaining("not among this node's");
+    }
+
+    @Test
+    void nothingIsEncryptedThatSomeMemberCouldNotRead() {
+        Ledger ledger = new MemoryLedger(System::currentTimeMillis);
+        both.declare(ledger, "n1").join();
+        old.declare(ledger, "n2").join();
+
+        old.requireSharedBy(Set.of("n1", "n2"), ledger.rows());
+        assertThatThrownBy(() -> both.requireSharedBy(Set.of("n1", "n2", "n3"), ledger.rows())).hasMessageContaining("[n2, n3]");
+        assertThatThrownBy(() -> new Secrets(List.of()).requireSharedBy(Set.of(), ledger.rows())).hasMessageContaining("secrets.keys");
+    }
+}
