@@ -3,7 +3,8 @@ info:
   title: Waybill's additions to the Iceberg REST catalog protocol
   version: 0.6.0
   description: |
-    Every node serves these beside the standard protocol, with the same authentication. Paths have no prefix.
+    Every node serves these beside the standard protocol, with the same authentication. For a warehouse other than the first,
+    the `prefix` from `/v1/config` follows `/v1/` in each path, or else comes in the header `Waybill-Prefix`.
     Types marked "Iceberg" are those of the same name in Iceberg's `rest-catalog-open-api.yaml`.
 
     The standard endpoints that change something take the headers `Idempotency-Key` and `Waybill-Rebase`, and answer

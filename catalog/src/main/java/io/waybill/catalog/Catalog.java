@@ -158,9 +158,9 @@ public final class Catalog {
 
         this.memory = shared.memory;
         this.decider = new Decider(ledger, settings.maxInFlight(), new Waits(platform));
-        this.lender = new Lender(platform, toOwner);
-        this.borrower = new Borrower(ledger, platform, toOwner);
-        this.turns = new Turns(ledger, borrower, platform);
+        this.lender = new Lender(platform, toOwner, shared.caches);
+        this.borrower = new Borrower(ledger, platform, toOwner, shared.caches);
+        this.turns = new Turns(ledger, borrower, platform, shared.caches);
         this.pipeline = new Pipeline(ledger, manifests, turns, borrower, platform, settings.cacheBytes() * 2 / 3);
         this.checks = new TableChecks(ledger, pipeline, manifests, memory, new Waits(platform));
         this.writes = new TableWrites(ledger, decider, pipeline, manifests, checks, platform.random());

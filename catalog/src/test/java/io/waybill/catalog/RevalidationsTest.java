@@ -7,6 +7,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.waybill.catalog.loans.Borrower;
 import io.waybill.catalog.turns.Turns;
 import io.waybill.catalog.turns.Writer;
+import io.waybill.tables.memory.SharedCaches;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -27,8 +28,11 @@ class RevalidationsTest extends OnOneTable {
     private static final int GAVE_UP = -1;
 
     private final ManualClock clock = new ManualClock();
-    private final Turns turns =
-            new Turns(catalog.ledger, new Borrower(catalog.ledger, clock, _ -> Reply.noContent()), clock);
+    private final Turns turns = new Turns(
+            catalog.ledger,
+            new Borrower(catalog.ledger, clock, _ -> Reply.noContent(), new SharedCaches()),
+            clock,
+            new SharedCaches());
     private long snapshotIds;
 
     @BeforeEach
@@ -143,7 +147,11 @@ class RevalidationsTest extends OnOneTable {
     void aMoveOfItsTableNeitherProvesAWriterNorUndoesItsProof(int losses, int turnsThere) {
         assertThat(Stream.generate(new Statement(15, 1)::attempt).limit(losses)).containsOnly(false);
 
-        new Turns(catalog.ledger, new Borrower(catalog.ledger, clock, _ -> Reply.noContent()), clock)
+        new Turns(
+                        catalog.ledger,
+                        new Borrower(catalog.ledger, clock, _ -> Reply.noContent(), new SharedCaches()),
+                        clock,
+                        new SharedCaches())
                 .beforeLoad(NAME, "writer");
 
         assertThat(clock.runningTimers()).isEqualTo(turnsThere);

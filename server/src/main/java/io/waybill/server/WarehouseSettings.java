@@ -36,7 +36,7 @@ public final class WarehouseSettings {
             Pattern.compile("(storage|client)\\..*|credentials\\.(sts-endpoint|role|kms-key)");
     private static final Pattern OF_THE_IDENTITY =
             Pattern.compile("(storage|client)\\.s3\\.(access-key-id|secret-access-key|session-token|sse\\..*)"
-                    + "|storage\\.(io-impl|client\\.(?!region).*)|credentials\\.(role|kms-key)");
+                    + "|storage\\.client\\.(?!region).*|credentials\\.(role|kms-key)");
 
     private WarehouseSettings() {}
 
@@ -84,6 +84,10 @@ public final class WarehouseSettings {
         }
         if (hasKeys) {
             all.keySet().removeIf(OF_THE_IDENTITY.asMatchPredicate());
+        }
+        if (own.keySet().stream().anyMatch(name -> name.startsWith("storage."))) {
+            // The built-in client refuses what it does not know. Another might take a secret that is not known for one.
+            all.remove("storage.io-impl");
         }
         if (hasRegion) {
             all.keySet().removeIf(name -> name.matches("(storage|client)\\.(client|s3)\\.region"));

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Streams;
+import com.google.common.io.MoreFiles;
 import io.waybill.catalog.warehouses.WarehouseRow;
 import io.waybill.protocol.FileNames;
 import io.waybill.server.credentials.Mechanism;
@@ -18,6 +19,7 @@ import io.waybill.tables.memory.SharedCaches;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -34,6 +36,9 @@ import org.apache.iceberg.io.FileIO;
  * throws {@link IllegalArgumentException} if not.
  */
 public record WarehouseSites(NodeConfig node, boolean authenticates) {
+    /** The folder, below a location's own, that holds its seals. */
+    public static final String SEALS = "seals/";
+
     private static final String OWN_FOLDER = "/_waybill/";
     private static final int MAX_LENGTH = 512;
     private static final int MAX_LISTED = 1000;
@@ -86,25 +91,42 @@ public record WarehouseSites(NodeConfig node, boolean authenticates) {
      * Leaves a new warehouse's seal in its location, unless another catalog has files of its own there.
      *
      * @param settings with the secrets in the clear
-     * @param isOurs whether a file's name is that of a seal which this cluster has left
+     * @param isOurs whether a name below {@code _waybill} is that of a seal which this cluster has left
      */
     public void seal(WarehouseRow row, Map<String, String> settings, Predicate<String> isOurs) {
         String folder = row.location() + OWN_FOLDER;
+        if (row.location().startsWith("/")) {
+            requireUnused(Path.of(row.location()));
+        }
         reach(row, settings, (storage, io) -> {
             List<String> files = new ArrayList<>();
-            storage.list(folder, MAX_LISTED, files::add);
+            storage.list(folder + "marks/", 1, files::add);
+            storage.list(folder + SEALS, MAX_LISTED, files::add);
             files.forEach(file -> checkArgument(
-                    isOurs.test(file.substring(file.lastIndexOf('/') + 1)),
-                    "Another cluster uses %s, since it has left %s. If that cluster is gone for good, delete %s",
+                    isOurs.test(file.substring(file.lastIndexOf(OWN_FOLDER) + OWN_FOLDER.length())),
+                    "Another cluster uses %s, since it has left %s. If that cluster is gone for good, delete its seal or marks",
                     row.location(),
-                    file,
-                    folder));
+                    file));
             try {
                 io.newOutputFile(folder + row.seal()).createOrOverwrite().close();
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
         });
+    }
+
+    /** Or a request could make the node read, and in the end purge, any files that its user has. */
+    private static void requireUnused(Path directory) {
+        try {
+            checkArgument(
+                    Files.notExists(directory)
+                            || Files.isDirectory(Path.of(directory + OWN_FOLDER))
+                            || MoreFiles.listFiles(directory).isEmpty(),
+                    "%s is not empty. If a warehouse may have all that it holds, first create the folder _waybill in it",
+                    directory);
+        } catch (IOException e) {
+            throw new IllegalArgumentException("This node cannot use %s: %s".formatted(directory, e), e);
+        }
     }
 
     /** Refuses settings that lead to other storage, in which every table's files would seem to be missing. */

@@ -8,6 +8,7 @@ import io.waybill.catalog.Request;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Packer;
 import io.waybill.tables.files.Parallel;
+import io.waybill.tables.memory.SharedCaches;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -31,11 +32,11 @@ public final class Borrower {
     private final Function<Request, Reply> toOwner;
     private final Deadlines borrowed;
 
-    public Borrower(Ledger ledger, Platform platform, Function<Request, Reply> toOwner) {
+    public Borrower(Ledger ledger, Platform platform, Function<Request, Reply> toOwner, SharedCaches caches) {
         this.ledger = ledger;
         this.platform = platform;
         this.toOwner = toOwner;
-        this.borrowed = new Deadlines(platform);
+        this.borrowed = new Deadlines(platform, caches, "borrowed tables");
     }
 
     /** Returns once the tables' requests come here, as they then will for at least this long. */

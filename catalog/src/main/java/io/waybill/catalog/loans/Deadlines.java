@@ -1,10 +1,9 @@
 package io.waybill.catalog.loans;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import com.google.common.hash.Hashing;
 import io.waybill.catalog.Platform;
 import io.waybill.catalog.names.Names;
+import io.waybill.tables.memory.SharedCaches;
 import java.time.Duration;
 import org.apache.iceberg.catalog.TableIdentifier;
 
@@ -15,20 +14,20 @@ final class Deadlines {
     private final Platform platform;
 
     /** By the hash of a name, which may be of any length and no table's. */
-    private final Cache<Long, Long> nanos =
-            CacheBuilder.newBuilder().maximumSize(MAX_LOANS).build();
+    private final SharedCaches.Part<Long, Long> nanos;
 
-    Deadlines(Platform platform) {
+    Deadlines(Platform platform, SharedCaches caches, String name) {
+        this.nanos = caches.counted(name, MAX_LOANS);
         this.platform = platform;
     }
 
     boolean outlasts(TableIdentifier table, Duration time) {
-        Long end = nanos.getIfPresent(hashOf(table));
+        Long end = nanos.get(hashOf(table));
         return end != null && end - platform.nanoTime() > time.toNanos();
     }
 
     void extend(TableIdentifier table, long endNanos) {
-        nanos.asMap().merge(hashOf(table), endNanos, (old, asked) -> asked - old > 0 ? asked : old);
+        nanos.merge(hashOf(table), endNanos, (old, asked) -> asked - old > 0 ? asked : old);
     }
 
     /** Numbered names often share a {@code hashCode}, and a table that seemed to be on loan would never be asked for. */

@@ -5,6 +5,7 @@ import io.waybill.catalog.Reply;
 import io.waybill.catalog.Request;
 import io.waybill.ledger.NonBlocking;
 import io.waybill.ledger.Unpacker;
+import io.waybill.tables.memory.SharedCaches;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -44,10 +45,10 @@ public final class Lender {
         }
     }
 
-    public Lender(Platform platform, Function<Request, Reply> toBorrower) {
+    public Lender(Platform platform, Function<Request, Reply> toBorrower, SharedCaches caches) {
         this.platform = platform;
         this.toBorrower = toBorrower;
-        this.lent = new Deadlines(platform);
+        this.lent = new Deadlines(platform, caches, "lent tables");
     }
 
     /** Has a request about one table served by the node that has the table. */

@@ -1,21 +1,21 @@
 package io.waybill.catalog.names;
 
-import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.HashMultimap;
+import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import io.waybill.catalog.warehouses.WarehouseRows;
 import io.waybill.catalog.warehouses.WarehouseLedger;
-import io.waybill.protocol.WarehouseId;
+import io.waybill.catalog.warehouses.WarehouseRows;
 import io.waybill.ledger.Command;
 import io.waybill.ledger.Edit;
 import io.waybill.ledger.Rows;
+import io.waybill.protocol.WarehouseId;
 import io.waybill.tables.state.Head;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.apache.iceberg.catalog.TableIdentifier;
 
@@ -38,7 +38,8 @@ public final class ChangedTables {
                         .filter(_ -> Names.tableId(put.value()) != null)
                         .ifPresent(name -> namesTaken.put(WarehouseLedger.ownerOf(put.key()), name));
             } else if (edit instanceof Edit.Delete delete) {
-                Names.ofKey(WarehouseLedger.withoutPrefix(delete.key())).ifPresent(name -> namesFreed.put(WarehouseLedger.ownerOf(delete.key()), name));
+                Names.ofKey(WarehouseLedger.withoutPrefix(delete.key()))
+                        .ifPresent(name -> namesFreed.put(WarehouseLedger.ownerOf(delete.key()), name));
             }
         }
     }

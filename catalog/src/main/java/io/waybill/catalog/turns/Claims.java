@@ -1,11 +1,10 @@
 package io.waybill.catalog.turns;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import io.waybill.catalog.Platform;
 import io.waybill.ledger.Command;
 import io.waybill.ledger.Edit;
 import io.waybill.ledger.Ledger;
+import io.waybill.tables.memory.SharedCaches;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,10 +28,7 @@ final class Claims {
 
     private final Ledger ledger;
     private final Platform platform;
-    private final Cache<Claimant, Claim> claims = CacheBuilder.newBuilder()
-            .maximumWeight(MAX_CLAIMS)
-            .weigher((Claimant _, Claim claim) -> 1 + claim.loss.tables.size() / NAMES_PER_CLAIM)
-            .build();
+    private final SharedCaches.Part<Claimant, Claim> claims;
 
     /** The client's last commit that lost. */
     record Loss(List<TableIdentifier> tables, Writer writer) {}
@@ -61,7 +57,8 @@ final class Claims {
         }
     }
 
-    Claims(Ledger ledger, Platform platform) {
+    Claims(Ledger ledger, Platform platform, SharedCaches caches) {
+        this.claims = caches.weighed("claims", MAX_CLAIMS, claim -> 1 + claim.loss.tables.size() / NAMES_PER_CLAIM);
         this.ledger = ledger;
         this.platform = platform;
     }
@@ -69,7 +66,7 @@ final class Claims {
     /** The claim as this node knows it. */
     @Nullable
     Claim of(TableIdentifier table, String client) {
-        Claim claim = claims.getIfPresent(new Claimant(table, client));
+        Claim claim = claims.get(new Claimant(table, client));
         return claim == null || hasLapsed(claim.notedMillis) ? null : claim;
     }
 
@@ -88,7 +85,7 @@ final class Claims {
                     note.owed() ? 1 : 0,
                     false,
                     null);
-            claims.asMap().merge(claimant, noted, (own, _) -> own.notedMillis < note.atMillis() ? noted : own);
+            claims.merge(claimant, noted, (own, _) -> own.notedMillis < note.atMillis() ? noted : own);
         }
         return of(table, client);
     }
@@ -182,6 +179,6 @@ final class Claims {
     }
 
     private void update(TableIdentifier table, String client, UnaryOperator<Claim> change) {
-        claims.asMap().computeIfPresent(new Claimant(table, client), (_, claim) -> change.apply(claim));
+        claims.computeIfPresent(new Claimant(table, client), (_, claim) -> change.apply(claim));
     }
 }

@@ -2,10 +2,9 @@ package io.waybill.catalog.turns;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Comparators;
 import io.waybill.catalog.Platform;
+import io.waybill.tables.memory.SharedCaches;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -45,8 +44,7 @@ final class Lines {
 
     private final Platform platform;
     private final Map<TableIdentifier, Line> lines = new HashMap<>();
-    private final Cache<Account, Long> inDebtUntil =
-            CacheBuilder.newBuilder().maximumSize(MAX_ACCOUNTS).build();
+    private final SharedCaches.Part<Account, Long> inDebtUntil;
     /** A node that has timed no turn guesses long, since a turn that is too short costs a writer one of its few retries. */
     private volatile long typicalTurnNanos = Duration.ofMillis(500).toNanos();
 
@@ -128,7 +126,8 @@ final class Lines {
         }
     }
 
-    Lines(Platform platform) {
+    Lines(Platform platform, SharedCaches caches) {
+        this.inDebtUntil = caches.counted("debts", MAX_ACCOUNTS);
         this.platform = platform;
     }
 
@@ -362,7 +361,7 @@ final class Lines {
     }
 
     private long debt(Account account) {
-        Long until = inDebtUntil.getIfPresent(account);
+        Long until = inDebtUntil.get(account);
         return until == null ? 0 : Math.max(0, until - platform.nanoTime());
     }
 

@@ -1,8 +1,7 @@
 package io.waybill.catalog.turns;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Comparators;
+import io.waybill.tables.memory.SharedCaches;
 import java.time.Duration;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.jspecify.annotations.Nullable;
@@ -21,10 +20,13 @@ final class Revalidations {
 
     private static final int MAX_COMMITS_KEPT = 50_000;
 
-    private final Cache<Key, Losses> losses =
-            CacheBuilder.newBuilder().maximumSize(MAX_COMMITS_KEPT).build();
+    private final SharedCaches.Part<Key, Losses> losses;
 
     private record Key(TableIdentifier table, @Nullable Long snapshotId) {}
+
+    Revalidations(SharedCaches caches) {
+        this.losses = caches.counted("lost commits", MAX_COMMITS_KEPT);
+    }
 
     /**
      * @param longest of its attempts so far
@@ -56,21 +58,20 @@ final class Revalidations {
     void lost(TableIdentifier table, Pace.Arrival commit, long nowNanos) {
         if (commit.writer().revalidates()) {
             Losses loss = new Losses(commit.sinceLoad(), false, nowNanos, false);
-            losses.asMap().merge(new Key(table, commit.writer().snapshotId()), loss, Losses::then);
+            losses.merge(new Key(table, commit.writer().snapshotId()), loss, Losses::then);
         }
     }
 
     /** A load is being answered to the client whose commit lost. */
     void loaded(TableIdentifier table, Writer loser, long nowNanos) {
-        losses.asMap()
-                .computeIfPresent(
-                        new Key(table, loser.snapshotId()),
-                        (_, lost) -> lost.hasLoaded ? lost : new Losses(lost.longest, lost.hasRetried, nowNanos, true));
+        losses.computeIfPresent(
+                new Key(table, loser.snapshotId()),
+                (_, lost) -> lost.hasLoaded ? lost : new Losses(lost.longest, lost.hasRetried, nowNanos, true));
     }
 
     /** Null unless this is a retry of such a commit. */
     @Nullable
     Losses before(TableIdentifier table, Writer writer) {
-        return losses.getIfPresent(new Key(table, writer.snapshotId()));
+        return losses.get(new Key(table, writer.snapshotId()));
     }
 }

@@ -9,6 +9,7 @@ import io.waybill.catalog.loans.Borrower;
 import io.waybill.catalog.names.Names;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.NonBlocking;
+import io.waybill.tables.memory.SharedCaches;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -45,9 +46,9 @@ public final class Turns {
     private final Borrower borrower;
     private final Lines lines;
     private final Claims claims;
-    private final Revalidations revalidations = new Revalidations();
+    private final Revalidations revalidations;
     /** When each client last loaded each table, unless it has committed there since. */
-    private final LoadTimes loadedAt = new LoadTimes();
+    private final LoadTimes loadedAt;
 
     /** A commit's permission to go ahead. The next turn on its tables starts once it is closed. */
     public final class Pass implements AutoCloseable {
@@ -103,11 +104,13 @@ public final class Turns {
         }
     }
 
-    public Turns(Ledger ledger, Borrower borrower, Platform platform) {
+    public Turns(Ledger ledger, Borrower borrower, Platform platform, SharedCaches caches) {
+        this.revalidations = new Revalidations(caches);
+        this.loadedAt = caches.once("load times", LoadTimes::new);
         this.platform = platform;
         this.borrower = borrower;
-        this.lines = new Lines(platform);
-        this.claims = new Claims(ledger, platform);
+        this.lines = new Lines(platform, caches);
+        this.claims = new Claims(ledger, platform, caches);
     }
 
     /** Whether a client, or its host, has the table's turn now. */

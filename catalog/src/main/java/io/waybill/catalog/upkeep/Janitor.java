@@ -2,7 +2,6 @@ package io.waybill.catalog.upkeep;
 
 import static java.util.stream.Collectors.groupingBy;
 
-import io.waybill.tables.files.Room;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.waybill.catalog.Platform;
@@ -23,6 +22,7 @@ import io.waybill.tables.Refusal;
 import io.waybill.tables.cleanup.PacedStorage;
 import io.waybill.tables.files.Locations;
 import io.waybill.tables.files.Parallel;
+import io.waybill.tables.files.Room;
 import io.waybill.tables.files.StorageException;
 import io.waybill.tables.files.Warehouse;
 import io.waybill.tables.state.Garbage;
@@ -145,11 +145,7 @@ public final class Janitor {
             case GARBAGE -> attempt(() -> collectGarbage(owns));
             case CHECKS -> checkTables(owns);
             case COLLECTION ->
-                drain(
-                        collector.tables(owns),
-                        LOOKS_AT_ONCE,
-                        owns,
-                        table -> attempt(() -> collect(table, owns)));
+                drain(collector.tables(owns), LOOKS_AT_ONCE, owns, table -> attempt(() -> collect(table, owns)));
         }
     }
 

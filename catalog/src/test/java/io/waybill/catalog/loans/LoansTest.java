@@ -8,6 +8,7 @@ import io.waybill.catalog.Reply;
 import io.waybill.catalog.Request;
 import io.waybill.catalog.StoppedClock;
 import io.waybill.ledger.memory.MemoryLedger;
+import io.waybill.tables.memory.SharedCaches;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -32,12 +33,17 @@ class LoansTest {
 
     private final StoppedClock clock = new StoppedClock();
     private final List<String> events = new CopyOnWriteArrayList<>();
-    private final Lender lender = new Lender(clock, request -> note(request.relayed() ? "relayed" : "unmarked"));
-    private final Borrower borrower = new Borrower(new MemoryLedger(System::currentTimeMillis), clock, request -> {
-        Reply reply = lender.lend(request);
-        events.add("lent");
-        return reply;
-    });
+    private final Lender lender =
+            new Lender(clock, request -> note(request.relayed() ? "relayed" : "unmarked"), new SharedCaches());
+    private final Borrower borrower = new Borrower(
+            new MemoryLedger(System::currentTimeMillis),
+            clock,
+            request -> {
+                Reply reply = lender.lend(request);
+                events.add("lent");
+                return reply;
+            },
+            new SharedCaches());
 
     @Test
     void requestsFollowATableForAsLongAsItIsLent() {

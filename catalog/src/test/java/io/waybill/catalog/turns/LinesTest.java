@@ -3,6 +3,7 @@ package io.waybill.catalog.turns;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waybill.catalog.ManualClock;
+import io.waybill.tables.memory.SharedCaches;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -21,7 +22,7 @@ class LinesTest {
     private static final Writer MERGE = new Writer("merge", 4L, false, true, false, true);
 
     private final ManualClock clock = new ManualClock();
-    private final Lines lines = new Lines(clock);
+    private final Lines lines = new Lines(clock, new SharedCaches());
 
     @Test
     void aTransactionThatWaitsForOneTableHoldsUpNobodyOnItsOthers() {

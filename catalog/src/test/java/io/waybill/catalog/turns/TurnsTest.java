@@ -9,6 +9,7 @@ import io.waybill.catalog.Reply;
 import io.waybill.catalog.Waits;
 import io.waybill.catalog.loans.Borrower;
 import io.waybill.ledger.memory.MemoryLedger;
+import io.waybill.tables.memory.SharedCaches;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -320,7 +321,11 @@ class TurnsTest {
     }
 
     private Turns newNode() {
-        return new Turns(ledger, new Borrower(ledger, clock, _ -> Reply.noContent()), clock);
+        return new Turns(
+                ledger,
+                new Borrower(ledger, clock, _ -> Reply.noContent(), new SharedCaches()),
+                clock,
+                new SharedCaches());
     }
 
     /** Each loses a race and then loads. */

@@ -1,15 +1,15 @@
 package io.waybill.cli.admin;
 
 import static java.util.stream.Collectors.toMap;
-import io.waybill.cli.NodeClient;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Maps;
 import io.waybill.cli.Failure;
+import io.waybill.cli.NodeClient;
 import java.io.IOException;
 import java.io.Reader;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -61,7 +61,8 @@ public final class WarehouseCommands {
         return client.get(WAREHOUSES)
                 .path("warehouses")
                 .valueStream()
-                .collect(toMap(it -> it.path("prefix").asText(), it -> it.path("name").asText()));
+                .collect(toMap(
+                        it -> it.path("prefix").asText(), it -> it.path("name").asText()));
     }
 
     @Command(description = "List the warehouses in which you have a grant. With --json, also the settings of yours.")

@@ -85,7 +85,10 @@ class ConsoleTest {
             properties.put("warehouse", "sales");
             catalog.initialize("sales", properties);
             catalog.createNamespace(Namespace.of("shop"));
-            catalog.createTable(TableIdentifier.of("shop", "orders"), new Schema()).updateProperties().set("a", "b").commit();
+            catalog.createTable(TableIdentifier.of("shop", "orders"), new Schema())
+                    .updateProperties()
+                    .set("a", "b")
+                    .commit();
         }
         browser.reloadAfter("").awaitText("sales/shop.orders");
 

@@ -37,9 +37,12 @@ class WarehouseRestoreTest {
     @BeforeEach
     void start() throws IOException {
         cluster = plan().start();
-        cluster.admin().post("/v1/admin/warehouses", Map.of("name", "sales", "location", "s3://sales", "settings", keys()));
+        cluster.admin()
+                .post("/v1/admin/warehouses", Map.of("name", "sales", "location", "s3://sales", "settings", keys()));
         NodeClient sales = cluster.admin().in("sales");
-        credential = sales.post("/v1/admin/principals", Map.of("name", "etl")).get("credential").asText();
+        credential = sales.post("/v1/admin/principals", Map.of("name", "etl"))
+                .get("credential")
+                .asText();
         sales.post("/v1/admin/grants", Map.of("principal", "sales/etl", "level", "admin", "namespace", List.of()));
         try (RESTCatalog catalog = open()) {
             catalog.createNamespace(Namespace.of("db"));
@@ -120,7 +123,10 @@ class WarehouseRestoreTest {
     }
 
     private Rest rest() {
-        return Rest.at(cluster.uris().getFirst()).with("Authorization", "Bearer " + new NodeClient(cluster.uris(), Duration.ofMinutes(1)).logIn(credential));
+        return Rest.at(cluster.uris().getFirst())
+                .with(
+                        "Authorization",
+                        "Bearer " + new NodeClient(cluster.uris(), Duration.ofMinutes(1)).logIn(credential));
     }
 
     private RESTCatalog open() {

@@ -153,10 +153,19 @@ class WarehousesTest {
 
     @Test
     void aLocationThatAnotherClusterUsesIsRefused(@TempDir Path directory) throws IOException {
-        Path theirs = Files.createDirectories(directory.resolve("_waybill"));
-        Files.createFile(theirs.resolve("mounted"));
+        Path theirs = Files.createDirectories(directory.resolve("_waybill/seals"));
+        Files.createFile(theirs.resolve("1-w-1"));
+        assertRefused("other", directory.toString(), Map.of(), "400.*Another cluster uses");
 
-        assertRefused("other", theirs.getParent().toString(), Map.of(), "400.*Another cluster uses");
+        Files.move(theirs, theirs.resolveSibling("marks"));
+        assertRefused("other", directory.toString(), Map.of(), "400.*Another cluster uses");
+    }
+
+    @Test
+    void soIsADirectoryThatHoldsOtherFiles(@TempDir Path directory) throws IOException {
+        Files.createFile(directory.resolve("diary"));
+
+        assertRefused("other", directory.toString(), Map.of(), "400.*is not empty");
     }
 
     @Test

@@ -1,11 +1,11 @@
 package io.waybill.server.metrics;
 
-import io.waybill.protocol.WarehouseId;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.EvictingQueue;
 import io.waybill.catalog.Caller;
 import io.waybill.catalog.Operation;
 import io.waybill.catalog.Request;
+import io.waybill.protocol.WarehouseId;
 import io.waybill.server.security.NamedScopes;
 import java.time.Duration;
 import java.util.List;
@@ -60,7 +60,7 @@ final class HotTables {
     private record Pair(WarehouseId warehouse, Namespace namespace, String table, String writer) {
         StarvingWriter with(Streak streak, long nowNanos) {
             return new StarvingWriter(
- warehouse.prefix(),
+                    warehouse.prefix(),
                     List.of(namespace.levels()),
                     table,
                     writer,
@@ -71,8 +71,11 @@ final class HotTables {
 
         TableActivity with(Tally tally) {
             return new TableActivity(
- warehouse.prefix(),
-                    List.of(namespace.levels()), table, tally, List.of(new TableActivity.Writer(writer, tally)));
+                    warehouse.prefix(),
+                    List.of(namespace.levels()),
+                    table,
+                    tally,
+                    List.of(new TableActivity.Writer(writer, tally)));
         }
     }
 
@@ -89,7 +92,11 @@ final class HotTables {
     long record(Request request, Outcome outcome, long startNanos, long endNanos) {
         String writer = nameOf(request.caller());
         if (request.operation() == Operation.COMMIT_TABLE || request.operation() == Operation.APPEND) {
-            return record(new Pair(request.warehouse(), request.namespace(), request.name(), writer), outcome, startNanos, endNanos);
+            return record(
+                    new Pair(request.warehouse(), request.namespace(), request.name(), writer),
+                    outcome,
+                    startNanos,
+                    endNanos);
         }
         long waited = 0;
         for (TableIdentifier table : NamedScopes.tablesChangedBy(request.body())) {

@@ -31,7 +31,6 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.jspecify.annotations.Nullable;
 
@@ -169,9 +168,7 @@ public final class Overview {
 
     /** Once a table has another owner, this node cannot tell whether its writers have committed. */
     private List<StarvingWriter> starving() {
-        return StarvingWriter.worst(metrics.starvingWriters()
-                .filter(it ->
-                        owns.test(it.route())));
+        return StarvingWriter.worst(metrics.starvingWriters().filter(it -> owns.test(it.route())));
     }
 
     private View view() {

@@ -1,15 +1,15 @@
 package io.waybill.server.metrics;
 
-import static java.util.Comparator.comparingLong;
-
 import static com.google.common.base.Strings.nullToEmpty;
+import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
-import org.apache.iceberg.catalog.TableIdentifier;
-import org.apache.iceberg.catalog.Namespace;
+
 import io.waybill.protocol.Ownership;
 import io.waybill.protocol.WarehouseId;
 import java.util.List;
 import java.util.stream.Stream;
+import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.catalog.TableIdentifier;
 
 /**
  * A writer that has lost several races in a row at one table, and has not committed to it since.
@@ -19,7 +19,13 @@ import java.util.stream.Stream;
  * @param silentMs since the last of them ended
  */
 record StarvingWriter(
-        String prefix, List<String> namespace, String name, String writer, long conflicts, long waitedMs, long silentMs) {
+        String prefix,
+        List<String> namespace,
+        String name,
+        String writer,
+        long conflicts,
+        long waitedMs,
+        long silentMs) {
     private static final int KEPT = 50;
 
     StarvingWriter {
@@ -29,7 +35,8 @@ record StarvingWriter(
     /** By which its table is assigned to a node. */
     TableIdentifier route() {
         return Ownership.routeOf(
-                requireNonNull(WarehouseId.ofPrefix(prefix)), TableIdentifier.of(Namespace.of(namespace.toArray(String[]::new)), name));
+                requireNonNull(WarehouseId.ofPrefix(prefix)),
+                TableIdentifier.of(Namespace.of(namespace.toArray(String[]::new)), name));
     }
 
     /** Those that kept trying for longest come first, so that many which gave up at once do not crowd them out. */

@@ -1,9 +1,9 @@
 package io.waybill.server.metrics;
 
+import static com.google.common.base.Strings.nullToEmpty;
 import static java.util.Comparator.comparingLong;
 import static java.util.stream.Collectors.groupingBy;
 
-import static com.google.common.base.Strings.nullToEmpty;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -19,8 +19,8 @@ record TableActivity(String prefix, List<String> namespace, String name, Tally t
     private static final int LONG_WAIT_MS = 1000;
 
     TableActivity {
- prefix = nullToEmpty(prefix);
-}
+        prefix = nullToEmpty(prefix);
+    }
 
     record Writer(String name, Tally tally) {}
 

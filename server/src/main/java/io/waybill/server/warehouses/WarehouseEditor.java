@@ -63,7 +63,7 @@ public record WarehouseEditor(
                 requireFree(name, location).stream().map(WarehouseRow::seal).collect(toSet());
         WarehouseId id = new WarehouseId(RANDOM.nextLong() | 1);
         // A try that fails may leave its seal too.
-        String ours = "warehouse-" + ledger.cluster() + "-";
+        String ours = WarehouseSites.SEALS + ledger.cluster() + "-";
         WarehouseRow row = new WarehouseRow(id, name, location, ours + id.prefix(), encrypted(settings), 0);
         sites.seal(row, settings, file -> file.startsWith(ours) || seals.contains(file));
         change((transaction, rules) -> {

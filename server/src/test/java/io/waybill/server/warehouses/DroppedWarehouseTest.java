@@ -69,19 +69,26 @@ class DroppedWarehouseTest {
         location = dir.resolve("sales");
         NodeConfig node = new NodeConfig(Map.of("warehouse", dir + "/first", "data.dir", dir + "/n1"));
         editor = new WarehouseEditor(
-                ledger, new OpenAccess(ledger, List.of(), false, _ -> {}), new WarehouseSites(node, false), new Secrets(List.of()), () -> Set.of("n1"));
+                ledger,
+                new OpenAccess(ledger, List.of(), false, _ -> {}),
+                new WarehouseSites(node, false),
+                new Secrets(List.of()),
+                () -> Set.of("n1"));
         sales = editor.create(Principal.ANONYMOUS, "sales", location.toString(), Map.of());
         Ledger watched = new ForwardingLedger(ledger) {
             @Override
             public CompletableFuture<Verdict> propose(Command command) {
-                Stream.ofNullable(command.claim() == null ? null : beforeNextChange.getAndSet(null)).forEach(Runnable::run);
+                Stream.ofNullable(command.claim() == null ? null : beforeNextChange.getAndSet(null))
+                        .forEach(Runnable::run);
                 return super.propose(command);
             }
         };
         LocalFileIO io = new LocalFileIO();
         catalog = new Catalog(watched, io, settingsAt(dir.resolve("first")), Platform.system(), _ -> Reply.noContent())
                 .beside(sales.id(), io, settingsAt(location), _ -> Reply.noContent());
-        assertThat(send(Operation.CREATE_NAMESPACE, "", "{\"namespace\": [\"db\"]}").status()).isEqualTo(200);
+        assertThat(send(Operation.CREATE_NAMESPACE, "", "{\"namespace\": [\"db\"]}")
+                        .status())
+                .isEqualTo(200);
     }
 
     @Test
@@ -93,15 +100,19 @@ class DroppedWarehouseTest {
         sweepAfter(Duration.ofHours(24));
         assertThat(metadataFiles()).isNotEmpty();
         assertThat(WarehouseRows.find(ledger.rows(), sales.id())).isNotNull();
-        assertThatThrownBy(() -> editor.create(Principal.ANONYMOUS, "next", location.toString(), Map.of())).hasMessageContaining("overlaps");
+        assertThatThrownBy(() -> editor.create(Principal.ANONYMOUS, "next", location.toString(), Map.of()))
+                .hasMessageContaining("overlaps");
 
         sweepAfter(Duration.ofHours(2));
         assertThat(metadataFiles()).isEmpty();
         assertThat(WarehouseRows.all(ledger.rows())).isEmpty();
         for (Packer rows : List.of(KeyTag.IN_WAREHOUSE.key(), KeyTag.TABLE.key())) {
-            assertThat(new Condition.Empty(rows.pack(), rows.packEnd()).holds(ledger.rows())).isTrue();
+            assertThat(new Condition.Empty(rows.pack(), rows.packEnd()).holds(ledger.rows()))
+                    .isTrue();
         }
-        assertThat(editor.create(Principal.ANONYMOUS, "sales", location.toString(), Map.of()).id()).isNotEqualTo(sales.id());
+        assertThat(editor.create(Principal.ANONYMOUS, "sales", location.toString(), Map.of())
+                        .id())
+                .isNotEqualTo(sales.id());
     }
 
     @Test
@@ -112,6 +123,19 @@ class DroppedWarehouseTest {
         assertThat(WarehouseRows.all(ledger.rows())).hasSize(1);
         sweepAfter(Duration.ofHours(2));
         assertThat(WarehouseRows.all(ledger.rows())).isEmpty();
+    }
+
+    @Test
+    void theNoticesOfTablesThatHaveLeftDoNotKeepItsLocationTaken() {
+        send(Operation.CREATE_TABLE, "", TABLE);
+        assertThat(send(Operation.UNREGISTER_TABLE, "t", "{}").status()).isEqualTo(200);
+        editor.drop(Principal.ANONYMOUS, "sales");
+        sweepAfter(Duration.ofHours(26));
+        assertThat(location.resolve("_waybill/departures")).isNotEmptyDirectory();
+
+        assertThat(editor.create(Principal.ANONYMOUS, "next", location.toString(), Map.of())
+                        .name())
+                .isEqualTo("next");
     }
 
     @ParameterizedTest
@@ -130,16 +154,24 @@ class DroppedWarehouseTest {
         assertThat(beforeNextChange).hasNullValue();
         assertThat(reply.status() / 100).isEqualTo(4);
         assertThat(send(Operation.TABLE_EXISTS, "t", "").status()).isEqualTo(404);
-        assertThat(new String(send(Operation.LIST_NAMESPACES, "", "").body(), UTF_8)).contains("[]");
+        assertThat(new String(send(Operation.LIST_NAMESPACES, "", "").body(), UTF_8))
+                .contains("[]");
     }
 
     @Test
     void noneIsCreatedWhileAMemberRunsTheReleaseBefore() {
-        ledger.propose(new Command(null, List.of(), List.of(new Edit.Put(
-                        FormatLevel.key(), new Packer().number(FormatLevel.OLDEST_SERVED.number()).pack()))))
+        ledger.propose(new Command(
+                        null,
+                        List.of(),
+                        List.of(new Edit.Put(
+                                FormatLevel.key(),
+                                new Packer()
+                                        .number(FormatLevel.OLDEST_SERVED.number())
+                                        .pack()))))
                 .join();
 
-        assertThatThrownBy(() -> editor.create(Principal.ANONYMOUS, "next", location + "2", Map.of())).hasMessageContaining("Upgrade every member");
+        assertThatThrownBy(() -> editor.create(Principal.ANONYMOUS, "next", location + "2", Map.of()))
+                .hasMessageContaining("Upgrade every member");
     }
 
     private void sweepAfter(Duration time) {
@@ -158,7 +190,13 @@ class DroppedWarehouseTest {
 
     private Reply send(Operation operation, String name, String body) {
         Caller caller = new Caller("", "test", null, Keys.mint(ledger.now(), random), null);
-        return catalog.handle(new Request(operation, Namespace.of("db"), name, Map.of("purgeRequested", "true"), body.getBytes(UTF_8), caller)
+        return catalog.handle(new Request(
+                        operation,
+                        Namespace.of("db"),
+                        name,
+                        Map.of("purgeRequested", "true"),
+                        body.getBytes(UTF_8),
+                        caller)
                 .in(sales.id()));
     }
 

@@ -33,7 +33,9 @@ class SecretsTest {
         old.declare(ledger, "n2").join();
 
         old.requireSharedBy(Set.of("n1", "n2"), ledger.rows());
-        assertThatThrownBy(() -> both.requireSharedBy(Set.of("n1", "n2", "n3"), ledger.rows())).hasMessageContaining("[n2, n3]");
-        assertThatThrownBy(() -> new Secrets(List.of()).requireSharedBy(Set.of(), ledger.rows())).hasMessageContaining("secrets.keys");
+        assertThatThrownBy(() -> both.requireSharedBy(Set.of("n1", "n2", "n3"), ledger.rows()))
+                .hasMessageContaining("[n2, n3]");
+        assertThatThrownBy(() -> new Secrets(List.of()).requireSharedBy(Set.of(), ledger.rows()))
+                .hasMessageContaining("secrets.keys");
     }
 }

@@ -1,6 +1,7 @@
 package io.waybill.storage.s3;
 
 import com.google.common.base.Splitter;
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Ints;
 import java.net.URI;
@@ -10,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
@@ -57,6 +59,12 @@ record S3Settings(
             "s3.delete-enabled");
     private static final Map<String, String> ENCRYPTIONS =
             Map.of("s3", "AES256", "kms", "aws:kms", "dsse-kms", "aws:kms:dsse");
+
+    /** One for the process, since each renews its keys by itself, and a node may have a client for each of many warehouses. */
+    private static final Supplier<AwsCredentialsProvider> OWN_IDENTITY =
+            Suppliers.memoize(() -> DefaultCredentialsProvider.builder()
+                    .asyncCredentialUpdateEnabled(true)
+                    .build());
 
     static S3Settings of(Map<String, String> properties) {
         refuseUnknown(properties.keySet());
@@ -128,9 +136,7 @@ record S3Settings(
         String secret = properties.get("s3.secret-access-key");
         String token = properties.get("s3.session-token");
         if (id == null && secret == null && token == null) {
-            return DefaultCredentialsProvider.builder()
-                    .asyncCredentialUpdateEnabled(true)
-                    .build();
+            return OWN_IDENTITY.get();
         }
         if (id == null || secret == null) {
             throw new IllegalArgumentException(

@@ -5,6 +5,8 @@ import com.google.common.primitives.Ints;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
+import java.util.function.BiFunction;
+import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -96,6 +98,14 @@ public final class SharedCaches {
 
         public void put(K key, V value) {
             all.put(stored(key), value);
+        }
+
+        public void merge(K key, V value, BinaryOperator<V> join) {
+            all.merge(stored(key), value, join);
+        }
+
+        public void computeIfPresent(K key, BiFunction<K, V, @Nullable V> change) {
+            all.computeIfPresent(stored(key), (_, value) -> change.apply(key, value));
         }
 
         public boolean replace(K key, V expected, V value) {
