@@ -1,5 +1,6 @@
 package io.waybill.catalog;
 
+import io.waybill.ledger.HeapShare;
 import java.util.List;
 
 /**
@@ -24,7 +25,7 @@ public record Settings(
         boolean hidesRetries,
         List<String> archives) {
     public static final int DEFAULT_COLLECTOR_REQUESTS = 5000;
-    public static final long DEFAULT_WORKING_BYTES = Runtime.getRuntime().maxMemory() / 3;
+    public static final long DEFAULT_WORKING_BYTES = HeapShare.WORKING.bytes();
 
     public Settings(List<String> warehouses, boolean checkDataFiles, long cacheBytes, int maxInFlight) {
         this(warehouses, checkDataFiles, cacheBytes, maxInFlight, DEFAULT_WORKING_BYTES);

@@ -2,6 +2,7 @@ package io.waybill.server;
 
 import static java.util.Comparator.comparingInt;
 
+import io.waybill.ledger.HeapShare;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.waybill.catalog.Settings;
 import io.waybill.tables.validity.Spelling;
@@ -21,7 +22,7 @@ enum Option {
     /** The first encrypts the storage secrets of warehouses, and any of them decrypts. */
     SECRETS_KEYS("secrets.keys", ""),
     CHECK_DATA_FILES("check-data-files", "true"),
-    CACHE_SIZE("cache.size", Runtime.getRuntime().maxMemory() / 4 + "B"),
+    CACHE_SIZE("cache.size", HeapShare.TABLES.bytes() + "B"),
     MAX_CHANGES("limits.changes", "4096"),
     /** Sockets must not use up the open files that the ledger needs: a node that cannot open one halts. */
     MAX_CONNECTIONS(
@@ -33,7 +34,7 @@ enum Option {
                             / 2))),
     MAX_WORKING("limits.working", Settings.DEFAULT_WORKING_BYTES + "B"),
     COLLECTOR_REQUESTS("collector.requests-per-second", Integer.toString(Settings.DEFAULT_COLLECTOR_REQUESTS)),
-    MAX_BUFFERED("limits.buffered", Runtime.getRuntime().maxMemory() / 8 + "B"),
+    MAX_BUFFERED("limits.buffered", HeapShare.BUFFERED.bytes() + "B"),
     ELECTION_TIMEOUT("raft.election-timeout", "450ms"),
     /**
      * With false the voters vouch, which spares each commit a write to storage. Vouching is off because disks that all go

@@ -1,5 +1,6 @@
 package io.waybill.ledger.store;
 
+import io.waybill.ledger.HeapShare;
 import java.util.Map;
 import java.util.Properties;
 import org.rocksdb.BlockBasedTableConfig;
@@ -18,19 +19,19 @@ final class Tuning {
     }
 
     private static final long MIB = 1 << 20;
-    private static final long HEAP = Runtime.getRuntime().maxMemory();
+    private static final long SHARE = HeapShare.ROWS.bytes();
 
-    /** Each commit adds its head to this cache, and the next reads it on every node. With the three below, it takes under a sixteenth of the heap. */
-    static final long ROW_CACHE_BYTES = Math.min(224 * MIB, HEAP / 74);
+    /** Each commit adds its head to this cache, and the next reads it on every node. With the three below, it takes under the ledger's share of the heap. */
+    static final long ROW_CACHE_BYTES = Math.min(224 * MIB, SHARE * 8 / 37);
 
     /** Few notes are read twice, and filters answer for those that are absent. */
-    static final long NOTE_CACHE_BYTES = Math.min(32 * MIB, HEAP / 512);
+    static final long NOTE_CACHE_BYTES = Math.min(32 * MIB, SHARE / 32);
 
-    static final long SPARSE_ROWS_BYTES = Math.min(32 * MIB, HEAP / 384);
+    static final long SPARSE_ROWS_BYTES = Math.min(32 * MIB, SHARE / 24);
 
     /** At 4,000 commits a second, the upper limits hold the key records of 40 minutes and all notes. */
     static final Map<Space, Long> FILTER_BYTES =
-            Map.of(Space.KEYS, Math.min(16 * MIB, HEAP / 512), Space.NOTES, Math.min(768 * MIB, HEAP / 24));
+            Map.of(Space.KEYS, Math.min(16 * MIB, SHARE / 32), Space.NOTES, Math.min(768 * MIB, SHARE * 2 / 3));
 
     /** The Raft log stands in for RocksDB's own, so all spaces must be flushed at one and the same position. */
     static final DBOptions DATABASE = BackgroundWrites.pace(new DBOptions())

@@ -3,6 +3,7 @@ package io.waybill.server.credentials;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.waybill.ledger.HeapShare;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Iterables;
@@ -65,7 +66,7 @@ final class DirectoryFinder {
                 "directories",
                 () -> Caffeine.newBuilder()
                         .expireAfterWrite(MAX_AGE)
-                        .maximumWeight(Runtime.getRuntime().maxMemory() / 128)
+                        .maximumWeight(HeapShare.TABLES_DIRECTORIES.bytes())
                         .weigher((Object _, Found found) -> 384
                                 + found.directories().readable().stream()
                                         .mapToInt(it -> 64 + it.length())

@@ -3,6 +3,7 @@ package io.waybill.server.credentials;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 
+import io.waybill.ledger.HeapShare;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.github.benmanes.caffeine.cache.Caffeine;
@@ -62,7 +63,7 @@ public final class Signing extends Mechanism {
         this.handouts = caches.of(
                 "handouts",
                 () -> Caffeine.newBuilder()
-                        .maximumSize(Runtime.getRuntime().maxMemory() / 64 / BYTES_PER_HANDOUT)
+                        .maximumSize(HeapShare.SIGNERS_HANDOUTS.bytes() / BYTES_PER_HANDOUT)
                         .executor(Runnable::run)
                         .<Object, Handout>build()
                         .asMap());

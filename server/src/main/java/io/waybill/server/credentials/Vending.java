@@ -2,6 +2,7 @@ package io.waybill.server.credentials;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.waybill.ledger.HeapShare;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Strings;
 import com.google.common.base.Suppliers;
@@ -108,7 +109,7 @@ public final class Vending extends Mechanism {
         this.cache = caches.of(
                 "keys",
                 () -> Caffeine.newBuilder()
-                        .maximumSize(Runtime.getRuntime().maxMemory() / 16 / BYTES_PER_ENTRY)
+                        .maximumSize(HeapShare.VENDED_CREDENTIALS.bytes() / BYTES_PER_ENTRY)
                         .expireAfterAccess(terms.lifetime())
                         .executor(Runnable::run)
                         .<Object, Slot>build()

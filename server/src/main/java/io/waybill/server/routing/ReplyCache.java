@@ -2,6 +2,7 @@ package io.waybill.server.routing;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.waybill.ledger.HeapShare;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.waybill.catalog.Operation;
@@ -25,7 +26,7 @@ public final class ReplyCache {
 
     private final Cache<Key, Base> replies = Caffeine.newBuilder()
             .executor(Runnable::run)
-            .maximumWeight(Runtime.getRuntime().maxMemory() / 32)
+            .maximumWeight(HeapShare.FORWARDED.bytes())
             .weigher(ReplyCache::weigh)
             .build();
 

@@ -3,6 +3,7 @@ package io.waybill.server.security;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
+import io.waybill.ledger.HeapShare;
 import com.google.common.hash.HashCode;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.waybill.catalog.Drills;
@@ -47,7 +48,7 @@ record RuleEditor(Ledger cluster, WarehouseId warehouse, RuleBook rules, long ro
     private static final int MAX_GROUPS = 1000;
 
     RuleEditor(Ledger ledger, RuleBook rules) {
-        this(ledger, rules, Runtime.getRuntime().maxMemory() / 16);
+        this(ledger, rules, HeapShare.RULES.bytes());
     }
 
     RuleEditor(Ledger ledger, RuleBook rules, long roomForGrants) {

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import io.waybill.ledger.HeapShare;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import com.google.common.io.ByteStreams;
@@ -56,7 +57,7 @@ public final class Warehouse {
 
     private static final int LARGE_FILE_BYTES = 1 << 20;
     private static final int WRITING_KILOBYTES =
-            Ints.saturatedCast(Runtime.getRuntime().maxMemory() / 16 / 1024);
+            Ints.saturatedCast(HeapShare.WRITING.bytes() / 2 / 1024);
 
     private static final String ROOM_FOR_FILE_NAME = "-".repeat(128);
     private static final int FEW_FILES = 8;
@@ -100,7 +101,7 @@ public final class Warehouse {
         this.caches = caches;
         this.roomForSmallFiles = new Room(caches, "small files", WRITING_KILOBYTES);
         this.roomForLargeFiles = new Room(caches, "large files", WRITING_KILOBYTES);
-        this.roomForPrefetches = new Room(caches, "prefetches", WRITING_KILOBYTES / 2);
+        this.roomForPrefetches = new Room(caches, "prefetches", Ints.saturatedCast(HeapShare.GUESSED.bytes() / 1024));
         this.ownFolders = Stream.concat(roots.stream(), archives.stream())
                 .map(root -> LocationUtil.stripTrailingSlash(root) + "/_waybill")
                 .toList();
