@@ -156,6 +156,7 @@ class Resender(ForkSafeAdapter):
             index = self._current
             request.url = self._nodes[index] + path
             options["timeout"] = self._patience.timeout * 2 ** min(unanswered // len(self._nodes), 4)
+            request.headers["Waybill-Timeout-Ms"] = str(round(1000 * options["timeout"]))
             answer = self._attempt(request, args, options)
             if isinstance(answer, SSLError) and not is_change and unanswered >= len(self._nodes):
                 raise answer
@@ -176,7 +177,7 @@ class Resender(ForkSafeAdapter):
                 raise _give_up(request, answer)
             _log.info("Resending %s %s after %s", request.method, path, answer)
             if isinstance(answer, Response) and answer.status_code == 429:
-                time.sleep(_retry_after(answer) * random.uniform(1, 1.5))
+                time.sleep(_retry_after(answer) + random.uniform(0, 0.5))
             else:
                 self._leave(index, stay_near=unanswered == 0)
                 unanswered += 1

@@ -25,6 +25,10 @@ public record Deadline(long timeoutNanos, long spentNanos) {
         return timeout == 0 && spent == 0 ? UNKNOWN : new Deadline(timeout == 0 ? Long.MAX_VALUE : timeout, spent);
     }
 
+    public boolean isStated() {
+        return timeoutNanos != Long.MAX_VALUE;
+    }
+
     /** The request after a further wait. */
     public static Request spend(Request request, long nanos) {
         return NANOSECONDS.toMillis(nanos) == 0

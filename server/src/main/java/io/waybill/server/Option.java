@@ -2,9 +2,9 @@ package io.waybill.server;
 
 import static java.util.Comparator.comparingInt;
 
-import io.waybill.ledger.HeapShare;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.waybill.catalog.Settings;
+import io.waybill.ledger.HeapShare;
 import io.waybill.tables.validity.Spelling;
 import java.lang.management.ManagementFactory;
 import java.util.Arrays;

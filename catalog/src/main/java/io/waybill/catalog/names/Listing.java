@@ -10,6 +10,7 @@ import io.waybill.ledger.Packer;
 import io.waybill.ledger.Rows;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.memory.Effort;
+import io.waybill.tables.memory.Reservation;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -22,8 +23,10 @@ import org.apache.iceberg.util.JsonUtil;
 /** One page of the names under a prefix. Without a {@code pageToken} the page is the whole list, as the protocol asks. */
 public final class Listing {
     private static final int DEFAULT_PAGE_SIZE = 10_000;
-    /** To read it, and again to write it. */
-    private static final long NANOS_PER_NAME = 400;
+    // A name is held as a string, and then with its namespace in the page, first as text and then as bytes.
+    private static final long BYTES_PER_NAME = 150;
+    private static final long BYTES_PER_LETTER = 4;
+    private static final long NANOS_PER_ROW = 700;
 
     /** Writes a name straight into the reply, since a tree of 300,000 would hold up the node's collector. */
     interface Item {
@@ -66,8 +69,10 @@ public final class Listing {
             String name = new String(key, start.length, key.length - start.length, UTF_8);
             if (wanted.test(row) && request.caller().clearance().shows(name)) {
                 names.add(name);
+                Reservation.take(BYTES_PER_NAME + BYTES_PER_LETTER * (start.length + name.length()));
+            } else {
+                Effort.spend(NANOS_PER_ROW);
             }
-            Effort.spend(NANOS_PER_NAME);
             return names.size() <= size;
         });
         String next = names.size() > size
@@ -82,7 +87,7 @@ public final class Listing {
                     out.writeArrayFieldStart(field);
                     for (String name : names) {
                         item.write(name, out);
-                        Effort.spend(NANOS_PER_NAME);
+                        Effort.spend(NANOS_PER_ROW);
                     }
                     out.writeEndArray();
                     out.writeEndObject();

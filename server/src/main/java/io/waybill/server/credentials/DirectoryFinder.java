@@ -3,7 +3,6 @@ package io.waybill.server.credentials;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.waybill.ledger.HeapShare;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Iterables;
@@ -18,6 +17,7 @@ import io.waybill.catalog.names.Namespaces;
 import io.waybill.catalog.names.TableDirectories;
 import io.waybill.catalog.names.Uuids;
 import io.waybill.catalog.tables.TableReads;
+import io.waybill.ledger.HeapShare;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Rows;
 import io.waybill.server.http.Threads;

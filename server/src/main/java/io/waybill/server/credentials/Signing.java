@@ -3,11 +3,11 @@ package io.waybill.server.credentials;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 
-import io.waybill.ledger.HeapShare;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.waybill.catalog.Reply;
+import io.waybill.ledger.HeapShare;
 import io.waybill.protocol.Problem;
 import io.waybill.server.http.Call;
 import io.waybill.server.http.Threads;

@@ -2,7 +2,6 @@ package io.waybill.server.credentials;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.waybill.ledger.HeapShare;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Strings;
 import com.google.common.base.Suppliers;
@@ -11,6 +10,7 @@ import com.google.common.util.concurrent.RateLimiter;
 import io.waybill.catalog.Principal;
 import io.waybill.catalog.Reply;
 import io.waybill.catalog.names.TableDirectories;
+import io.waybill.ledger.HeapShare;
 import io.waybill.ledger.UnavailableException;
 import io.waybill.protocol.Problem;
 import io.waybill.server.credentials.Permit.Action;

@@ -2,11 +2,11 @@ package io.waybill.server.routing;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.waybill.ledger.HeapShare;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.waybill.catalog.Operation;
 import io.waybill.catalog.Request;
+import io.waybill.ledger.HeapShare;
 import io.waybill.ledger.Unpacker;
 import io.waybill.protocol.WarehouseId;
 import io.waybill.server.routing.ReplyDelta.Base;

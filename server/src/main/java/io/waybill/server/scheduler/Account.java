@@ -22,6 +22,11 @@ final class Account {
 
     private static final long HARMFUL_WAIT = 10 * Time.MILLI;
 
+    /** After it has last had a request waiting. */
+    private static final long BLAME_LASTS = 500 * Time.MILLI;
+
+    private static final int MOST_HELD_BACK_PER_CORE = 2048;
+
     private static final class Flow {
         final Line line = new Line();
         final Map<Operation, Gate.Costly> alike = new EnumMap<>(Operation.class);
@@ -49,12 +54,15 @@ final class Account {
     private final Pace pace;
     private final Allowance allowance;
     private final Rate cost;
+    private final int cores;
     private long lastFlowTag;
+    private long blamedAt;
 
     Account(String name, int cores, long now) {
         allowance = new Allowance(cores);
         cost = new Rate(now);
         this.name = name;
+        this.cores = cores;
         pace = new Pace(now);
         for (Kind kind : KINDS) {
             flows[kind.ordinal()] = new Flow(now);
@@ -84,6 +92,14 @@ final class Account {
     /** Whether it may have more in service beside other principals. */
     boolean hasRoom(long now) {
         return allowance.admits(inService, now);
+    }
+
+    /**
+     * Whether its requests wait as long as any may before they are refused. Its backlog has harmed another principal, and clients
+     * that ignore {@code Retry-After} would go on doing so with their refusals. But each holds a connection.
+     */
+    boolean isHeldBack(long now) {
+        return now - blamedAt < BLAME_LASTS && open < MOST_HELD_BACK_PER_CORE * cores;
     }
 
     /** Whether the pace lets a request start. */
@@ -139,12 +155,13 @@ final class Account {
     }
 
     /**
-     * Returns the longest wait of a request that is part of a write.
+     * Returns the longest wait of a request that is part of a write, or 0 if its backlog only harms others.
      *
      * @param heaviest is to blame for the waits of a lighter one
      */
     long sweep(long now, Account heaviest, int mostEarly, Consumer<Ticket> refuse) {
         long longest = 0;
+        blamedAt = now - blamedAt < BLAME_LASTS && open > inService ? now : blamedAt;
         for (Kind kind : KINDS) {
             long wait = line(kind).sweep(now, mostEarly, refuse);
             longest = Math.max(longest, kind.onlyReads() ? 0 : wait);
@@ -153,20 +170,21 @@ final class Account {
                 boolean isModest = open - inService <= Math.max(inService, heaviest.open - heaviest.inService);
                 if (wait > HARMFUL_WAIT && isModest && hasRoom(now)) {
                     heaviest.allowance.cut(heaviest.inService);
+                    heaviest.blamedAt = now;
                 }
             } else if (kind == Kind.BEGUN) {
                 pace.note(wait, now);
             }
         }
-        return longest;
+        return now - blamedAt < BLAME_LASTS ? 0 : longest;
     }
 
     /**
      * Returns the seconds after which a refused request is to come back.
      *
-     * @param cores its share of the node's
+     * @param share of the node's cores
      */
-    int appoint(Ticket ticket, double cores, long now) {
+    int appoint(Ticket ticket, double share, long now) {
         Kind kind = ticket.kind;
         if (kind == Kind.BEGUN) {
             return 1;
@@ -180,7 +198,7 @@ final class Account {
         }
         return flow.book.appoint(
                 now,
-                Math.max(served, FEWEST_RETURNS_PER_CORE * cores),
+                Math.max(served, FEWEST_RETURNS_PER_CORE * share),
                 ticket.refusedAt == 0 ? 0 : (now - ticket.refusedAt) / Time.SECOND);
     }
 

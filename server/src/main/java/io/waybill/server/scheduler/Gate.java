@@ -82,6 +82,7 @@ abstract sealed class Gate {
         /** A request is lengthy once it has cost this much. */
         static final long LENGTHY = 5 * MILLI;
 
+        private static final int MOST_PER_CORE = 8;
         private static final int PARTS_OF_NODE = 4;
         private static final long LONGEST_REST = 100 * MILLI;
         /** A request replaces this part of an average. */
@@ -114,7 +115,8 @@ abstract sealed class Gate {
 
         @Override
         boolean admits(Ticket ticket, long now) {
-            return lengthyShare < 0.5 || room.hasIdleCore() || now >= restsUntil;
+            return lengthyShare < 0.5
+                    || (inService < MOST_PER_CORE * room.cores() && (now >= restsUntil || room.hasIdleCore()));
         }
     }
 }

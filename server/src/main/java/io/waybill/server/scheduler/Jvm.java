@@ -55,12 +55,13 @@ public class Jvm implements Machine {
     }
 
     @Override
-    public void giveWay(long nanos) {
+    public long giveWay(long nanos) {
         if (nanos > 0) {
             LockSupport.parkNanos(nanos);
         } else {
             Thread.yield();
         }
+        return nanoTime();
     }
 
     @Override

@@ -79,9 +79,12 @@ final class Line {
             Ticket ticket = lastFirst.next();
             long waited = ticket.waited(now);
             boolean isEarly = refused < mostEarly && stands(now) && ticket.isFirstTry() && waited >= BRIEF_WAIT;
-            if (isEarly || ticket.kind.hasWaitedInFull(waited)) {
+            boolean isSpent = isEarly || ticket.kind.hasWaitedInFull(waited);
+            if (isSpent) {
                 standsUntil = now + STANDS_AFTER_REFUSAL;
-            } else if (!ticket.isNearItsDeadline(now)) {
+            }
+            boolean isKept = !isSpent || (ticket.account.isHeldBack(now) && !Kind.BEGUN.hasWaitedInFull(waited));
+            if (isKept && !ticket.isNearItsDeadline(now)) {
                 longest = Math.max(longest, waited);
                 continue;
             }

@@ -28,11 +28,12 @@ final class Lines {
     // The estimates of CPU, to which a request adds what it meters as it runs.
     static final long COST_OF_READ = 100 * MICRO;
     static final long COST_OF_CHANGE = 500 * MICRO;
-    private static final long COST_OF_REFUSAL = 40 * MICRO;
+    private static final long COST_OF_CREATE = 2 * MILLI;
+    private static final long COST_OF_REFUSAL = 100 * MICRO;
     private static final long COST_OF_REPLY_BYTE = 4;
 
     static final long SWEEP_PAUSE = 20 * MILLI;
-    /** For each line and core. That is 1,000 a second, which takes about a twentieth of a core. */
+    /** For each line and core. That is 1,000 a second. */
     private static final int EARLY_REFUSALS_PER_SWEEP = 20;
 
     private static final int MOST_CLIENTS = 20_000;
@@ -365,7 +366,7 @@ final class Lines {
             switchedAt = servedLast == null ? 0 : now;
             servedLast = ticket.account;
         }
-        charge(ticket, ticket.isChange ? COST_OF_CHANGE : COST_OF_READ, now);
+        charge(ticket, leastCostOf(ticket.request.operation()), now);
         if (ticket.isChange) {
             ticket.client.changed();
         } else {
@@ -373,6 +374,13 @@ final class Lines {
         }
         room.take(ticket);
         effects.start(ticket);
+    }
+
+    private static long leastCostOf(Operation operation) {
+        return switch (operation) {
+            case CREATE_TABLE, REGISTER_TABLE -> COST_OF_CREATE;
+            default -> operation.mutates() ? COST_OF_CHANGE : COST_OF_READ;
+        };
     }
 
     private void charge(Ticket ticket, long cost, long now) {

@@ -12,8 +12,8 @@ public interface Machine {
     /** Runs a task on such a thread. */
     void start(Runnable task);
 
-    /** Has the calling thread leave its core to others, for at least so long. */
-    void giveWay(long nanos);
+    /** Has the calling thread leave its core to others, for at least so long. Returns the time at which it goes on. */
+    long giveWay(long nanos);
 
     /** Runs a task in a millisecond, on a thread that may block and does not queue behind requests. */
     void soon(Runnable task);

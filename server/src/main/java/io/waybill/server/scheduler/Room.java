@@ -19,7 +19,8 @@ final class Room {
 
     private static final long READ_ON_A_LOOP = 60 * MICRO;
 
-    private static final int LONGEST_REST_IN_SLICES = 50;
+    /** One that took longer has waited for something. */
+    private static final long LONGEST_SLICE = 5 * MILLI;
 
     private static final long IDLE_AFTER = 50 * MILLI;
 
@@ -95,15 +96,16 @@ final class Room {
     }
 
     /**
-     * For a request's thread, after a slice of its work. While threads wait, lengthy requests rest for so long that about one
-     * of them wants each core. So however many there are, another request waits for one slice, and not for a slice of each.
+     * For a request's thread, after a slice of its work. While threads wait, lengthy requests rest for so long that together they
+     * want half of the cores. So however many there are, another request waits for one slice, and not for a slice of each.
+     * Returns the time at which it goes on.
      */
-    void giveWay(long slice, boolean isLengthy) {
+    long giveWay(long slice, boolean isLengthy) {
         boolean rests = isLengthy && machine.runnable() > machine.cores();
         if (rests) {
             restedAt = machine.nanoTime();
         }
-        machine.giveWay(rests ? slice * Math.min(lengthy.get() / machine.cores(), LONGEST_REST_IN_SLICES) : 0);
+        return machine.giveWay(rests ? Math.min(slice, LONGEST_SLICE) * 2 * lengthy.get() / machine.cores() : 0);
     }
 
     /** The loops are asked when half of the room is gone, so that those which keep up never hold a request back. */

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -73,7 +74,7 @@ public final class Scheduler {
     }
 
     /**
-     * The longest that a change, or a load which may lead to one, has now been waiting for a core. A flood of reads does not
+     * The longest that a change, or a load which may lead to one, has now been waiting for a core. A flood does not
      * count, and neither does a full table, which would be as full on any other node.
      */
     public Duration delay() {
@@ -97,9 +98,12 @@ public final class Scheduler {
 
     private CompletableFuture<Reply> enter(Ticket ticket) {
         serial.run(() -> lines.arrive(ticket, ticket.arrivedAt));
+        // A connection outlives its requests, and must not keep their replies.
+        AtomicReference<@Nullable Ticket> unanswered = new AtomicReference<>(ticket);
+        var _ = ticket.reply.whenComplete((_, _) -> unanswered.set(null));
         var _ = ticket.request.abandoned().thenRun(() -> {
-            if (!ticket.reply.isDone()) {
-                serial.run(() -> lines.hungUp(ticket, now()));
+            if (unanswered.get() instanceof Ticket open) {
+                serial.run(() -> lines.hungUp(open, now()));
             }
         });
         return ticket.reply;
@@ -178,6 +182,7 @@ public final class Scheduler {
         private final Ticket ticket;
         private final AtomicLong metered = new AtomicLong();
         private final AtomicLong sliced = new AtomicLong();
+        private volatile long resumedAt = machine.nanoTime();
 
         Service(Ticket ticket) {
             this.ticket = ticket;
@@ -206,7 +211,8 @@ public final class Scheduler {
             if (metered.addAndGet(nanos) >= SLICE) {
                 long slice = metered.getAndSet(0);
                 serial.follow(() -> lines.spend(ticket, slice, now()));
-                room.giveWay(SLICE, sliced.addAndGet(slice) >= Gate.Costly.LENGTHY);
+                long took = Math.max(SLICE, machine.nanoTime() - resumedAt);
+                resumedAt = room.giveWay(took, sliced.addAndGet(slice) >= Gate.Costly.LENGTHY);
             }
         }
 

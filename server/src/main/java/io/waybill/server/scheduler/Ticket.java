@@ -107,7 +107,7 @@ final class Ticket {
     }
 
     boolean isNearItsDeadline(long now) {
-        return kind.leavesTooLittle(age(now), Math.min(deadline.timeoutNanos(), client.timeout(now)));
+        return kind.leavesTooLittle(age(now), deadline.isStated() ? deadline.timeoutNanos() : client.timeout(now));
     }
 
     /** An identity is a UUID, to which our client adds its thread, or else an address, whose port a timeout changes. */

@@ -3,7 +3,6 @@ package io.waybill.server.security;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
-import io.waybill.ledger.HeapShare;
 import com.google.common.hash.HashCode;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.waybill.catalog.Drills;
@@ -15,6 +14,7 @@ import io.waybill.catalog.keys.Transaction;
 import io.waybill.catalog.names.LeftGrants;
 import io.waybill.catalog.warehouses.WarehouseLedger;
 import io.waybill.ledger.Condition;
+import io.waybill.ledger.HeapShare;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.UnavailableException;
 import io.waybill.ledger.Verdict;

@@ -43,8 +43,9 @@ abstract class Clock implements Machine {
     }
 
     @Override
-    public void giveWay(long nanos) {
+    public long giveWay(long nanos) {
         rest = nanos;
+        return now + nanos;
     }
 
     @Override

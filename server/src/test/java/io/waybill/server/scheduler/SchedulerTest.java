@@ -226,6 +226,21 @@ class SchedulerTest {
     }
 
     @Test
+    void aFloodThatHasHarmedAnotherPrincipalIsNotRefusedQuickly() {
+        node.coreIsTaken = false;
+        node.sendMany(1000, () -> request(APPEND, "flood"));
+        node.coreIsTaken = true;
+        List<Sent> flood = node.sendMany(100, () -> request(APPEND, "flood"));
+        Sent other = node.send(request("other", "a", APPEND, "t", "key", ""));
+
+        node.pass(3900);
+        assertThat(other.status()).isEqualTo(429);
+        assertThat(flood).noneMatch(sent -> sent.reply().isDone());
+        node.pass(200);
+        assertThat(flood).allMatch(sent -> sent.status() == 429);
+    }
+
+    @Test
     void theDelayIsThatOfWritersAndNotOfAFlood() {
         node.sendMany(10, () -> request(LOAD_TABLE, "flood"));
         node.pass(1000);
@@ -292,7 +307,7 @@ class SchedulerTest {
         var _ = node.startedOnceFree();
 
         assertThat(node.scheduler.usage().resultNow())
-                .containsExactlyInAnyOrder(new Usage("etl", 1, 1, 540_000, 3), new Usage("bi", 1, 0, 100_000, 0));
+                .containsExactlyInAnyOrder(new Usage("etl", 1, 1, 600_000, 3), new Usage("bi", 1, 0, 100_000, 0));
     }
 
     private CompletableFuture<Reply> forward(Operation operation, List<CompletableFuture<Reply>> atOwner) {

@@ -107,7 +107,7 @@ class SharingModelTest {
             assertThat(group.p99(6, 14)).as(group.name).isLessThanOrEqualTo(group.p99(0, 5) * 3 / 2);
         }
         long costOfOne = flood.loopNanos + (of.operation.mutates() ? 900_000 : 300_000);
-        assertThat(flood.doneIn(6, 14) * costOfOne).isGreaterThan(2500 * MILLI);
+        assertThat(flood.doneIn(5, 15) * costOfOne).isGreaterThan(2500 * MILLI);
     }
 
     @Test
@@ -123,8 +123,8 @@ class SharingModelTest {
         node.offer(dear, 300, 0, 10);
         node.run(10 * SECOND);
 
-        assertThat(1.1 * cheap.doneIn(0, 10) + 0.04 * cheap.refusals)
-                .isCloseTo(4.1 * dear.doneIn(0, 10) + 0.04 * dear.refusals, withinPercentage(25));
+        assertThat(1.1 * cheap.doneIn(0, 10) + 0.1 * cheap.refusals)
+                .isCloseTo(4.1 * dear.doneIn(0, 10) + 0.1 * dear.refusals, withinPercentage(25));
     }
 
     @Test

@@ -5,11 +5,11 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import io.waybill.ledger.HeapShare;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import com.google.common.io.ByteStreams;
 import com.google.common.primitives.Ints;
+import io.waybill.ledger.HeapShare;
 import io.waybill.protocol.AsyncFileIO;
 import io.waybill.protocol.FileNames;
 import io.waybill.protocol.Problem;
@@ -56,8 +56,7 @@ public final class Warehouse {
     public static final int MAX_FILE_BYTES = 512 << 20;
 
     private static final int LARGE_FILE_BYTES = 1 << 20;
-    private static final int WRITING_KILOBYTES =
-            Ints.saturatedCast(HeapShare.WRITING.bytes() / 2 / 1024);
+    private static final int WRITING_KILOBYTES = Ints.saturatedCast(HeapShare.WRITING.bytes() / 2 / 1024);
 
     private static final String ROOM_FOR_FILE_NAME = "-".repeat(128);
     private static final int FEW_FILES = 8;
