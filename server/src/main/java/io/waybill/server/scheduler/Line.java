@@ -83,7 +83,11 @@ final class Line {
             if (isSpent) {
                 standsUntil = now + STANDS_AFTER_REFUSAL;
             }
-            boolean isKept = !isSpent || (ticket.account.isHeldBack(now) && !Kind.BEGUN.hasWaitedInFull(waited));
+            // Those that are held back leave a few at a time, or a crowd that came together would come back together.
+            boolean isKept = ticket.account.isHeldBack(now)
+                    ? !Kind.BEGUN.hasWaitedInFull(waited)
+                            && (refused >= mostEarly / 4 || !ticket.kind.hasWaitedInFull(waited))
+                    : !isSpent;
             if (isKept && !ticket.isNearItsDeadline(now)) {
                 longest = Math.max(longest, waited);
                 continue;

@@ -131,7 +131,11 @@ final class Lines {
     void dispatch(long now) {
         if (!holding.isEmpty()) {
             for (Gate gate : List.copyOf(holding)) {
-                for (Ticket next; (next = gate.line.peek()) != null && gate.admits(next, now) && room.onCores(); ) {
+                for (Ticket next;
+                        (next = gate.line.peek()) != null
+                                && gate.admits(next, now)
+                                && hasRoomFor(next, now)
+                                && room.onCores(); ) {
                     gate.line.remove(next);
                     startOrHold(next, now);
                 }

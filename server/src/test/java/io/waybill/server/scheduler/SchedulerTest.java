@@ -230,13 +230,13 @@ class SchedulerTest {
         node.coreIsTaken = false;
         node.sendMany(1000, () -> request(APPEND, "flood"));
         node.coreIsTaken = true;
-        List<Sent> flood = node.sendMany(100, () -> request(APPEND, "flood"));
+        List<Sent> flood = node.sendMany(1000, () -> request(APPEND, "flood"));
         Sent other = node.send(request("other", "a", APPEND, "t", "key", ""));
 
-        node.pass(3900);
+        node.pass(3000);
         assertThat(other.status()).isEqualTo(429);
-        assertThat(flood).noneMatch(sent -> sent.reply().isDone());
-        node.pass(200);
+        assertThat(flood.stream().filter(sent -> sent.reply().isDone())).hasSizeBetween(200, 300);
+        node.pass(1100);
         assertThat(flood).allMatch(sent -> sent.status() == 429);
     }
 
