@@ -42,7 +42,11 @@ public final class Transaction {
      * row of which no possible value is the start of another.
      */
     public byte @Nullable [] get(byte[] key) {
-        byte[] value = rows.get(key);
+        return expect(key, rows.get(key));
+    }
+
+    /** As {@link #get}, for a row that has been read already. */
+    public byte @Nullable [] expect(byte[] key, byte @Nullable [] value) {
         require(value == null ? new Condition.Absent(key) : new Condition.StartsWith(key, value));
         return value;
     }

@@ -14,15 +14,14 @@ public final class Naming {
     private static final Derivation<TableIdentifier, Naming> OF_NAME = new Derivation<>("naming", Naming::new);
 
     private final List<FormerName> losses;
-    private final boolean isFree;
+    private final byte @Nullable [] row;
     private final @Nullable Long tableId;
     private final byte @Nullable [] checkRow;
 
     /** The losses come first, so that any loss of the name after it was read is among those of a later naming. */
     private Naming(Rows rows, TableIdentifier name) {
         losses = FormerName.of(rows, name);
-        byte[] row = rows.get(Names.key(name));
-        isFree = row == null;
+        row = rows.get(Names.key(name));
         tableId = Names.tableId(row);
         checkRow = tableId == null ? null : rows.get(CheckRow.key(tableId));
     }
@@ -32,7 +31,12 @@ public final class Naming {
     }
 
     public boolean isFree() {
-        return isFree;
+        return row == null;
+    }
+
+    /** The name's row, for a condition. */
+    public byte @Nullable [] row() {
+        return row;
     }
 
     /** Null if the name is no table's. */

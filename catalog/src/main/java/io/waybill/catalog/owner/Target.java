@@ -15,6 +15,7 @@ import io.waybill.catalog.names.Inherited;
 import io.waybill.catalog.names.LeftGrants;
 import io.waybill.catalog.names.Managed;
 import io.waybill.catalog.names.Names;
+import io.waybill.catalog.names.Naming;
 import io.waybill.catalog.names.Overlaps;
 import io.waybill.catalog.names.Predecessors;
 import io.waybill.catalog.names.Protection;
@@ -77,7 +78,9 @@ final class Target {
         this.change = change;
         this.caller = caller;
         this.repeats = new Repeats(change.change(), caller.principal().id());
-        this.nameRow = transaction.get(Names.key(change.name()));
+        this.nameRow = transaction.expect(
+                Names.key(change.name()),
+                Naming.of(transaction.uncheckedRows(), change.name()).row());
         this.namedId = Names.tableId(nameRow);
         if (creates() && (nameRow == null || (namedId != null && change.naming() == TableChange.Naming.TAKE_OVER))) {
             Lane fresh;

@@ -1,6 +1,5 @@
 package io.waybill.tables.files;
 
-import com.google.common.collect.Iterables;
 import io.waybill.tables.memory.Content;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -71,7 +70,12 @@ public final class Uploads {
 
     /** Whether every file is in storage by now, and every check has passed. */
     public boolean areWritten() {
-        return Iterables.all(awaited(), it -> it.state() == Future.State.SUCCESS);
+        for (CompletableFuture<Void> each : awaited()) {
+            if (each.state() != Future.State.SUCCESS) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private List<CompletableFuture<Void>> awaited() {

@@ -43,7 +43,7 @@ public final class AvroFile {
     private static final String WRITTEN_IN_JAVA = "iceberg.schema";
 
     /** A guess, by which a small file's records seldom need a second array. */
-    private static final int INFLATION = 5;
+    private static final int INFLATION = 4;
 
     /** How much of a file is read before its size is known. */
     public static final int FETCHED_BYTES = 256 << 10;

@@ -16,6 +16,8 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.function.Predicate;
 import java.util.zip.CRC32;
 import java.util.zip.CheckedInputStream;
@@ -34,6 +36,9 @@ final class AvroStream {
     private static final int MAX_HEADER_VALUE_BYTES = 1 << 20;
     private static final int LONGEST_KNOWN_NAME = 100;
     private static final int SNAPPY_WINDOW_BYTES = 64 << 10;
+
+    /** Making an inflater costs about as much as inflating a short list does. */
+    private static final Queue<Inflater> IDLE_INFLATERS = new ArrayBlockingQueue<>(16);
 
     private final PushbackInputStream file;
     private final Decoder framing;
@@ -132,17 +137,29 @@ final class AvroStream {
     private static InputStream decompress(String codec, InputStream stored, int bufferBytes) throws IOException {
         return switch (codec) {
             case DataFileConstants.NULL_CODEC -> stored;
-            case DataFileConstants.DEFLATE_CODEC ->
-                new InflaterInputStream(stored, new Inflater(true), bufferBytes) {
-                    @Override
-                    public void close() {
-                        inf.end();
-                    }
-                };
+            case DataFileConstants.DEFLATE_CODEC -> inflating(stored, bufferBytes);
             case DataFileConstants.ZSTANDARD_CODEC -> new ZstdCompressorInputStream(stored);
             case DataFileConstants.SNAPPY_CODEC -> new SnappyCompressorInputStream(stored, SNAPPY_WINDOW_BYTES);
             case DataFileConstants.BZIP2_CODEC -> new BZip2CompressorInputStream(stored);
             default -> throw new IllegalArgumentException("its codec is " + codec);
+        };
+    }
+
+    private static InputStream inflating(InputStream stored, int bufferBytes) {
+        Inflater idle = IDLE_INFLATERS.poll();
+        return new InflaterInputStream(stored, idle != null ? idle : new Inflater(true), bufferBytes) {
+            private boolean isClosed;
+
+            @Override
+            public void close() {
+                if (!isClosed) {
+                    isClosed = true;
+                    inf.reset();
+                    if (!IDLE_INFLATERS.offer(inf)) {
+                        inf.end();
+                    }
+                }
+            }
         };
     }
 }

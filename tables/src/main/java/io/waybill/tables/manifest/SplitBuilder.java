@@ -43,7 +43,8 @@ public final class SplitBuilder {
 
     /** The most manifests that one builder makes for a spec. */
     static int mostManifests(PartitionSpec spec) {
-        return givesRanges(spec) ? 1 << (2 * uuidFields(spec).length) : 1;
+        int fields = uuidFields(spec).length;
+        return fields <= MAX_UUID_FIELDS ? 1 << (2 * fields) : 1;
     }
 
     /** The builder to which a file belongs. Ask once for each. */

@@ -21,6 +21,7 @@ public final class WorkingMemory {
     private final long capacity;
     private long reserved;
     private boolean largeOneWaits;
+    private int waiting;
 
     public WorkingMemory(long capacity) {
         this.capacity = capacity;
@@ -57,7 +58,12 @@ public final class WorkingMemory {
                     return false;
                 }
                 NonBlocking.leave();
-                NANOSECONDS.timedWait(this, left);
+                waiting++;
+                try {
+                    NANOSECONDS.timedWait(this, left);
+                } finally {
+                    waiting--;
+                }
             }
             reserved += bytes;
             return true;
@@ -75,7 +81,10 @@ public final class WorkingMemory {
     synchronized void release(long bytes) {
         reserved -= bytes;
         checkState(reserved >= 0, "More memory was released than reserved");
-        notifyAll();
+        // Every request comes here, and this call enters the JVM.
+        if (waiting > 0) {
+            notifyAll();
+        }
     }
 
     private boolean fits(long held, long bytes) {

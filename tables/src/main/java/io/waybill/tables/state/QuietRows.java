@@ -27,7 +27,8 @@ public final class QuietRows {
                         RowKind.HEAD_TAG_DUE,
                         RowKind.LEFT_SPEC,
                         RowKind.LINE,
-                        RowKind.RESPELLED)
+                        RowKind.RESPELLED,
+                        RowKind.SCHEMA)
                 .forEach(kind -> IS_QUIET[Family.kindOf(kind.of(0).pack())] = true);
     }
 

@@ -56,6 +56,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A blind append, for which the catalog writes the manifests. Nothing that it does depends on the length of history. */
 public final class Append implements Change {
+    private static final int COUNTS_IN_A_SUMMARY = 6;
+
     private final AppendRequest request;
     private final long snapshotId;
     private final long source;
@@ -338,9 +340,10 @@ public final class Append implements Change {
             check = manifests.warehouse().checkDataFiles(paths, sizes);
         }
 
-        Map<String, String> summary = new LinkedHashMap<>();
+        Map<String, String> summary = LinkedHashMap.newLinkedHashMap(
+                COUNTS_IN_A_SUMMARY + request.summary().size());
         summary.put(SnapshotInfo.OPERATION, DataOperations.APPEND);
-        summary.putAll(counts.build());
+        counts.build().forEach(summary::put);
         request.summary().forEach(summary::putIfAbsent);
         return new Written(created, new Snapshots.Files(paths, Set.of(), source, contents), summary, check);
     }

@@ -10,7 +10,7 @@ import java.util.regex.Pattern;
  */
 public record Sender(String library, boolean sendsKey, boolean seesAllHistory) {
     private static final String JAVA = "Apache Iceberg";
-    private static final Pattern BEFORE_1_10 = Pattern.compile(JAVA + " (0\\.|1\\.\\d\\.|unspecified).*");
+
     private static final Pattern PYICEBERG_BEFORE_0_9_1 = Pattern.compile("PyIceberg/0\\.([0-8]\\.\\d+|9\\.0)(\\D.*)?");
 
     /** Iceberg's Java library sends keys from 1.11 on. Before that it cleans up after a create's 503, even a proxy's. */
@@ -59,6 +59,11 @@ public record Sender(String library, boolean sendsKey, boolean seesAllHistory) {
 
     /** See {@link io.waybill.tables.state.HeadTag}. Release 1.9.0 gives its version as "unspecified". */
     public boolean cleansUpByRefs() {
-        return BEFORE_1_10.matcher(library).matches();
+        int minor = JAVA.length() + " 1.".length();
+        return library.startsWith(JAVA + " 0.")
+                || library.startsWith(JAVA + " unspecified")
+                || (library.startsWith(JAVA + " 1.")
+                        && library.startsWith(".", minor + 1)
+                        && Character.isDigit(library.charAt(minor)));
     }
 }

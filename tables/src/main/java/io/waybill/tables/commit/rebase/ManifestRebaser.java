@@ -2,6 +2,8 @@ package io.waybill.tables.commit.rebase;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.collect.SetMultimap;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.commit.append.WritersTypes;
@@ -117,10 +119,14 @@ public final class ManifestRebaser {
             Uploads uploads) {
         ManifestRebaser rebaser =
                 new ManifestRebaser(delta, corrections, rebased, draft, formatVersion, manifests, validated, uploads);
-        onto.forEach(manifest -> rebaser.kept.put(manifest.path(), manifest));
-        delta.needed().corrected().stream()
-                .filter(manifest -> manifest.isSameAs(rebaser.kept.get(manifest.path())))
-                .forEach(manifest -> rebaser.kept.put(manifest.path(), manifest));
+        for (Manifest manifest : onto) {
+            rebaser.kept.put(manifest.path(), manifest);
+        }
+        for (Manifest manifest : delta.needed().corrected()) {
+            if (manifest.isSameAs(rebaser.kept.get(manifest.path()))) {
+                rebaser.kept.put(manifest.path(), manifest);
+            }
+        }
         for (ManifestContent content : List.of(ManifestContent.DELETES, ManifestContent.DATA)) {
             if (!rebaser.graft(content)) {
                 rebaser.rewrite(content);
@@ -132,16 +138,15 @@ public final class ManifestRebaser {
     /** Swaps the writer's manifests in whole, which works if the ones that they replace are untouched. */
     private boolean graft(ManifestContent content) {
         List<Manifest> replaced = replaced(delta, content);
-        List<Contents> own = delta.created().stream()
-                .filter(it -> it.manifest().content() == content)
-                .toList();
+        List<Contents> own = new ArrayList<>(delta.created());
+        own.removeIf(it -> it.manifest().content() != content);
         if (!areUntouched(replaced, kept)
-                || own.stream().anyMatch(this::needsRewriting)
+                || Iterables.any(own, this::needsRewriting)
                 // Its entries of deleted files cannot be copied, but can be made anew from the parent's.
                 || (delta.exact()
                         && !changesNoFile()
-                        && own.stream()
-                                .anyMatch(it -> lacksRanges(it) && it.manifest().hasDeletedFiles()))
+                        && Iterables.any(
+                                own, it -> lacksRanges(it) && it.manifest().hasDeletedFiles()))
                 || (content == ManifestContent.DELETES
                         && !delta.needed().files().isEmpty())) {
             return false;
@@ -154,8 +159,7 @@ public final class ManifestRebaser {
         if (renumber) {
             renumber(own, replaced);
         } else {
-            Set<String> mislabelled = Delta.paths(
-                    delta.mislabelled().stream().map(Contents::manifest).toList());
+            Set<String> mislabelled = Delta.paths(Lists.transform(delta.mislabelled(), Contents::manifest));
             for (Contents it : own) {
                 if (!mislabelled.contains(it.manifest().path()) || !relabel(it)) {
                     delta.requireNoKeptFileAdded(it);
@@ -167,13 +171,13 @@ public final class ManifestRebaser {
     }
 
     private static List<Manifest> replaced(Delta delta, ManifestContent content) {
-        return delta.dropped().stream()
-                .filter(manifest -> manifest.content() == content && manifest.hasLiveFiles())
-                .toList();
+        List<Manifest> replaced = new ArrayList<>(delta.dropped());
+        replaced.removeIf(manifest -> manifest.content() != content || !manifest.hasLiveFiles());
+        return replaced;
     }
 
     private static boolean areUntouched(List<Manifest> replaced, Map<String, Manifest> onto) {
-        return replaced.stream().allMatch(manifest -> manifest.isSameAs(onto.get(manifest.path())));
+        return Iterables.all(replaced, manifest -> manifest.isSameAs(onto.get(manifest.path())));
     }
 
     /**
@@ -450,8 +454,9 @@ public final class ManifestRebaser {
     }
 
     private boolean needsRewriting(Contents own) {
-        return own.entries().stream()
-                .anyMatch(entry -> entry.wasAddedBy(snapshotId)
+        return Iterables.any(
+                own.entries(),
+                entry -> entry.wasAddedBy(snapshotId)
                         && (corrections.sizes.containsKey(entry.path())
                                 || corrections.falseBounds.containsKey(entry.path())
                                 || corrections.dataSequenceNumber != null

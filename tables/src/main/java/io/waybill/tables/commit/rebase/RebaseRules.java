@@ -3,6 +3,7 @@ package io.waybill.tables.commit.rebase;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Iterables;
 import io.waybill.protocol.Promotions;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.commit.delta.Delta;
@@ -159,8 +160,8 @@ public final class RebaseRules {
      */
     public static void requireRenumberable(Delta delta, int formatVersion) {
         if (formatVersion >= 3
-                && delta.added().stream()
-                        .anyMatch(file -> !file.isData() && !file.isVector() && !file.deletesByEquality())) {
+                && Iterables.any(
+                        delta.added(), file -> !file.isData() && !file.isVector() && !file.deletesByEquality())) {
             throw Refusal.lostRace("Cannot rebase: the table now takes deletion vectors, and no position delete file");
         }
         long id = delta.snapshot().id();

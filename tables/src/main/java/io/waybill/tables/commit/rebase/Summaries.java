@@ -125,7 +125,9 @@ public final class Summaries {
 
     public static Map<String, String> under(
             @Nullable SnapshotInfo parent, SnapshotInfo snapshot, int created, int kept, int replaced) {
-        Map<String, String> summary = new LinkedHashMap<>(snapshot.summary());
+        Map<String, String> summary =
+                LinkedHashMap.newLinkedHashMap(snapshot.summary().size() + COUNTS.size());
+        summary.putAll(snapshot.summary());
         for (Count field : COUNTS) {
             if (field.total == null) {
                 continue;

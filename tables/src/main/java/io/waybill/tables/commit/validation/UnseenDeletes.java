@@ -3,6 +3,7 @@ package io.waybill.tables.commit.validation;
 import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Iterables;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.commit.delta.Delta;
 import io.waybill.tables.commit.fileguard.FileGuard;
@@ -43,7 +44,7 @@ public final class UnseenDeletes {
 
     /** Leaves out a compaction whose files keep an old sequence number, since later deletes still reach those. */
     public static boolean mayCopyRows(Delta delta) {
-        return delta.removed().stream().anyMatch(FileEntry::isData)
+        return Iterables.any(delta.removed(), FileEntry::isData)
                 && FileGuard.carriesRowsOver(delta.snapshot())
                 && delta.added().stream()
                         .anyMatch(file -> file.isData()
