@@ -8,10 +8,11 @@ import io.waybill.tables.Refusal;
 import io.waybill.tables.commit.delta.Delta;
 import io.waybill.tables.files.Parallel;
 import io.waybill.tables.files.StorageException;
-import io.waybill.tables.manifest.AvroFile;
 import io.waybill.tables.manifest.FileEntry;
 import io.waybill.tables.manifest.Manifest;
 import io.waybill.tables.manifest.ManifestListReader;
+import io.waybill.tables.manifest.ManifestWalker;
+import io.waybill.tables.manifest.Obstacle;
 import io.waybill.tables.state.Root;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -44,7 +45,7 @@ public final class Differences {
 
     private final PacedStorage storage;
     private final Parallel parallel;
-    private final boolean skipsUnreadable;
+    private final ManifestWalker walker;
     /** The lists and manifests that were skipped since storage refuses them, which may change. */
     private final Set<String> refused = ConcurrentHashMap.newKeySet();
 
@@ -69,7 +70,7 @@ public final class Differences {
     private Differences(PacedStorage storage, boolean skipsUnreadable) {
         this.storage = storage;
         this.parallel = storage.warehouse().parallel();
-        this.skipsUnreadable = skipsUnreadable;
+        this.walker = storage.wideWalker(skipsUnreadable ? this::skip : Obstacle::raise);
     }
 
     /** For files that must stay. It throws a {@link Refusal} at a list or manifest that is missing or damaged. */
@@ -150,7 +151,7 @@ public final class Differences {
 
     List<Manifest> listOf(Root snapshot) {
         List<Manifest> list = new ArrayList<>();
-        open(snapshot.list(), file -> {
+        walker.read(snapshot.list(), file -> {
             ManifestListReader.forEach(file, list::add);
             // An Avro file that is cut short at the end of a block still parses.
             if (snapshot.liveFiles() > 0 && Delta.liveFiles(list) < snapshot.liveFiles()) {
@@ -188,22 +189,14 @@ public final class Differences {
     }
 
     private void forEachLivePath(Manifest manifest, Consumer<String> visitor) {
-        open(manifest.path(), file -> FileEntry.forEachLivePath(manifest, file, visitor));
+        walker.read(manifest.path(), file -> FileEntry.forEachLivePath(manifest, file, visitor));
     }
 
-    private void open(String location, Consumer<AvroFile> reader) {
-        try {
-            storage.readAmongMany(location, reader);
-        } catch (Refusal unreadable) {
-            if (!skipsUnreadable) {
-                throw unreadable;
-            }
-        } catch (StorageException e) {
-            if (!skipsUnreadable || !e.wasRefused()) {
-                throw e;
-            }
-            refused.add(location);
-            storage.warnOfRefusal(e);
+    private void skip(Obstacle obstacle) {
+        StorageException refusal = obstacle.refusal();
+        if (refusal != null) {
+            refused.add(obstacle.file());
+            storage.warnOfRefusal(refusal);
         }
     }
 }

@@ -62,7 +62,7 @@ public final class ExpiredLists {
      */
     public static boolean areNamedBy(
             byte[] metadataFile, TableState now, LongPredicate isRetained, Warehouse warehouse) {
-        Supplier<Set<String>> kept = Suppliers.memoize(() -> Set.copyOf(FileWalk.looseFiles(now)));
+        Supplier<Set<String>> kept = Suppliers.memoize(() -> Set.copyOf(now.looseFiles()));
         Ends catalogs = new Ends();
         Ends writers = new Ends();
         Ends statistics = new Ends();
@@ -87,9 +87,6 @@ public final class ExpiredLists {
         }
         List<String> lists =
                 Stream.of(catalogs, writers, statistics).flatMap(Ends::stream).toList();
-        return warehouse
-                .parallel()
-                .map(lists, list -> MissingFiles.isGone(list, warehouse))
-                .contains(true);
+        return warehouse.parallel().map(lists, warehouse::lacks).contains(true);
     }
 }

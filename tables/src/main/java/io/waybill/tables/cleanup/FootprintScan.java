@@ -3,6 +3,7 @@ package io.waybill.tables.cleanup;
 import com.google.common.base.Ascii;
 import io.waybill.tables.files.Warehouse;
 import io.waybill.tables.manifest.Manifests;
+import io.waybill.tables.manifest.Obstacle;
 import io.waybill.tables.state.Definition;
 import io.waybill.tables.state.Footprint;
 import io.waybill.tables.state.ListKind;
@@ -39,7 +40,7 @@ public final class FootprintScan {
     /** A snapshot may have expired before it was read, and then its files are in those that followed it. */
     public void readHeadsOf(TableState later) {
         read(later.heads().stream());
-        FileWalk.looseFiles(later)
+        later.looseFiles()
                 .forEach(file -> Stream.of(file, warehouse.withoutLinks(file))
                         .forEach(name -> Footprint.addFile(rows, table.id(), table.definition(), name)));
     }
@@ -91,9 +92,9 @@ public final class FootprintScan {
                 warehouse,
                 (file, _) ->
                         Stream.of(file, warehouse.withoutLinks(file)).distinct().forEach(this::enter));
-        unreadable = walk.unreadable().orElse(unreadable);
-        refused = walk.refused().orElse(refused);
-        gone = walk.gone().orElse(gone);
+        unreadable = walk.met(Obstacle.Kind.UNREADABLE).orElse(unreadable);
+        refused = walk.met(Obstacle.Kind.REFUSED).orElse(refused);
+        gone = walk.met(Obstacle.Kind.MISSING).orElse(gone);
     }
 
     private synchronized void enter(String file) {

@@ -1,37 +1,31 @@
 package io.waybill.tables.cleanup;
 
-import io.waybill.tables.Refusal;
+import com.google.common.collect.Lists;
 import io.waybill.tables.files.StorageException;
 import io.waybill.tables.files.Warehouse;
-import io.waybill.tables.manifest.AvroFile;
 import io.waybill.tables.manifest.FileEntry;
 import io.waybill.tables.manifest.Manifest;
-import io.waybill.tables.manifest.ManifestListReader;
-import io.waybill.tables.memory.Reservation;
+import io.waybill.tables.manifest.ManifestWalker;
+import io.waybill.tables.manifest.Obstacle;
 import io.waybill.tables.state.SnapshotInfo;
-import java.util.HashSet;
-import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Shows a visitor every file that a table's lists and manifests name, so that their directories can be entered in the index. */
 public final class HistoryWalk {
     private static final long BYTES_FOR_A_REQUEST = 256 << 20;
 
     private final Warehouse warehouse;
+    private final ManifestWalker walker;
     private final Visitor visitor;
     private final AtomicLong bytesLeft;
 
-    /** The manifests of the last few lists, most of which the next lists have too. */
-    private Set<String> lately = Set.of();
+    /** One file for each kind of obstacle that it has met. */
+    private final Map<Obstacle.Kind, String> met = new ConcurrentHashMap<>();
 
-    private volatile @Nullable String unreadable;
-    private volatile @Nullable String refused;
-    private volatile @Nullable String gone;
     private boolean passesRefusals;
     private boolean failed;
 
@@ -42,6 +36,7 @@ public final class HistoryWalk {
 
     private HistoryWalk(Warehouse warehouse, Visitor visitor, long bytes) {
         this.warehouse = warehouse;
+        this.walker = new ManifestWalker(warehouse, ManifestWalker.Pace.NONE, this::note);
         this.visitor = visitor;
         this.bytesLeft = new AtomicLong(bytes);
     }
@@ -76,19 +71,9 @@ public final class HistoryWalk {
         return walk;
     }
 
-    /** One of the files that storage has refused. */
-    Optional<String> refused() {
-        return Optional.ofNullable(refused);
-    }
-
-    /** One of the files that no longer exist. */
-    Optional<String> gone() {
-        return Optional.ofNullable(gone);
-    }
-
-    /** One of the files for which it has {@link #metUnreadable}. */
-    Optional<String> unreadable() {
-        return Optional.ofNullable(unreadable);
+    /** One of the files that had such an obstacle. */
+    Optional<String> met(Obstacle.Kind kind) {
+        return Optional.ofNullable(met.get(kind));
     }
 
     /** Whether there may be files that the visitor was not shown. */
@@ -98,56 +83,32 @@ public final class HistoryWalk {
 
     /** Whether a file exists but cannot be read, as an encrypted one, or lies where the catalog does not look. */
     public boolean metUnreadable() {
-        return unreadable != null;
+        return met.containsKey(Obstacle.Kind.UNREADABLE);
     }
 
     private void run(Stream<SnapshotInfo> snapshots) {
-        new ManifestLists(warehouse.parallel(), this::readList)
-                .forEachBatch(snapshots.takeWhile(_ -> !hasSkippedAny()).iterator(), this::visit);
-    }
-
-    private void readList(SnapshotInfo snapshot, Consumer<Manifest> manifests) {
-        read(snapshot.manifestList(), file -> {
-            ManifestListReader.forEach(file, manifests);
-            bytesLeft.addAndGet(-file.stored().length());
+        walker.forEachBatch(snapshots.takeWhile(_ -> !hasSkippedAny()).iterator(), lists -> {
+            lists.forEach(list -> bytesLeft.addAndGet(-list.bytes()));
+            walker.forNewManifests(
+                    Lists.transform(lists, ManifestWalker.Read::manifests),
+                    fresh -> warehouse.parallel().forEach(fresh, this::visit));
         });
     }
 
-    private void visit(List<ManifestLists.Read> lists) {
-        Set<String> paths = new HashSet<>();
-        List<Manifest> fresh = lists.stream()
-                .flatMap(list -> list.manifests().stream())
-                .filter(manifest -> paths.add(manifest.path()) && !lately.contains(manifest.path()))
-                .toList();
-        warehouse.parallel().forEach(fresh, manifest -> {
-            visitor.visit(manifest.path(), true);
-            if (bytesLeft.addAndGet(-Math.clamp(manifest.length(), 0, Warehouse.MAX_FILE_BYTES)) >= 0) {
-                read(
-                        manifest.path(),
-                        file -> FileEntry.forEachWithClearPath(
-                                manifest, file, entry -> visitor.visit(entry.path(), entry.isLive())));
-            }
-        });
-        lately = paths;
-    }
-
-    private void read(String location, Consumer<AvroFile> reader) {
-        try {
-            var _ = Reservation.apart(() -> {
-                reader.accept(AvroFile.fetch(location, warehouse));
-                return true;
-            });
-        } catch (Refusal _) {
-            if (MissingFiles.isGone(location, warehouse)) {
-                gone = location;
-            } else {
-                unreadable = location;
-            }
-        } catch (StorageException e) {
-            if (!passesRefusals || !e.wasRefused()) {
-                throw e;
-            }
-            refused = location;
+    private void visit(Manifest manifest) {
+        visitor.visit(manifest.path(), true);
+        if (bytesLeft.addAndGet(-Math.clamp(manifest.length(), 0, Warehouse.MAX_FILE_BYTES)) >= 0) {
+            walker.read(
+                    manifest.path(),
+                    file -> FileEntry.forEachWithClearPath(
+                            manifest, file, entry -> visitor.visit(entry.path(), entry.isLive())));
         }
+    }
+
+    private void note(Obstacle obstacle) {
+        if (obstacle.refusal() != null && !passesRefusals) {
+            obstacle.raise();
+        }
+        met.put(obstacle.kind(), obstacle.file());
     }
 }

@@ -3,6 +3,7 @@ package io.waybill.tables.cleanup;
 import static java.util.Objects.requireNonNullElse;
 
 import io.waybill.tables.manifest.Manifest;
+import io.waybill.tables.manifest.ManifestWalker;
 import io.waybill.tables.state.SnapshotInfo;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -71,7 +72,7 @@ final class ListCover {
     }
 
     /** Chooses the parent of each snapshot that these lists show to have merged. */
-    void learn(List<ManifestLists.Read> lists) {
+    void learn(List<ManifestWalker.Read> lists) {
         lists.stream()
                 .flatMap(list -> list.manifests().stream())
                 .filter(Manifest::hasExistingFiles)

@@ -11,8 +11,7 @@ import io.waybill.tables.cleanup.Differences.Level;
 import io.waybill.tables.cleanup.Differences.Link;
 import io.waybill.tables.files.Locations;
 import io.waybill.tables.files.Warehouse;
-import io.waybill.tables.manifest.Manifest;
-import io.waybill.tables.manifest.ManifestListReader;
+import io.waybill.tables.manifest.Obstacle;
 import io.waybill.tables.state.Head;
 import io.waybill.tables.state.ListKind;
 import io.waybill.tables.state.Root;
@@ -108,11 +107,9 @@ public final class Look {
         return areDue.test(table.list(ListKind.SNAPSHOTS).size() / 4)
                 && table.heads().stream()
                         .max(Comparator.comparingLong(SnapshotInfo::timestampMillis))
-                        .map(head -> {
-                            List<Manifest> manifests = new ArrayList<>();
-                            storage.read(head.manifestList(), list -> ManifestListReader.forEach(list, manifests::add));
-                            return areDue.test(manifests.size());
-                        })
+                        .map(head -> areDue.test(storage.walker(Obstacle::raise)
+                                .list(head.manifestList())
+                                .size()))
                         .orElse(true);
     }
 

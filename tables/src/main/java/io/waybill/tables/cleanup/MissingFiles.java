@@ -60,11 +60,6 @@ final class MissingFiles {
         this.checkpoint = checkpoint;
     }
 
-    /** The catalog does not look outside the warehouse, so a file there is taken to exist. */
-    static boolean isGone(String file, Warehouse warehouse) {
-        return warehouse.contains(file) && Locations.isStorable(file) && !warehouse.exists(file);
-    }
-
     /** @param passedOver the failures of storage at which a file is taken to exist */
     Set<String> among(Collection<String> files, Predicate<StorageException> passedOver) {
         List<String> sought =
@@ -81,7 +76,7 @@ final class MissingFiles {
         warehouse.parallel().forEach(sought.stream().filter(this::isUnseen).toList(), file -> {
             checkpoint.run();
             try {
-                if (isGone(file, warehouse)) {
+                if (warehouse.lacks(file)) {
                     missing.add(file);
                 } else {
                     remember(file);

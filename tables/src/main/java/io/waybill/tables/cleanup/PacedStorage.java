@@ -5,11 +5,13 @@ import com.google.common.util.concurrent.RateLimiter;
 import io.waybill.tables.files.StorageException;
 import io.waybill.tables.files.Warehouse;
 import io.waybill.tables.manifest.AvroFile;
-import io.waybill.tables.memory.Reservation;
+import io.waybill.tables.manifest.ManifestWalker;
+import io.waybill.tables.manifest.Obstacle;
 import io.waybill.tables.state.MetadataJson;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -114,22 +116,26 @@ public final class PacedStorage {
         pace();
     }
 
-    void read(String location, Consumer<AvroFile> reader) {
-        holding(room, () -> {
-            paceRead();
-            var _ = Reservation.apart(() -> {
-                reader.accept(AvroFile.fetch(location, warehouse));
-                return true;
-            });
-        });
+    ManifestWalker walker(Consumer<Obstacle> handler) {
+        return new ManifestWalker(warehouse, this::open, handler);
     }
 
     /**
-     * The same for one of many at once. Virtual threads are not preempted, so commits would queue behind all that had arrived, if
+     * For a walk that reads many files at once. Virtual threads are not preempted, so commits would queue behind all that had arrived, if
      * more than a quarter of the cores could parse them.
      */
-    void readAmongMany(String location, Consumer<AvroFile> parser) {
-        read(location, file -> holding(cores, () -> parser.accept(file)));
+    ManifestWalker wideWalker(Consumer<Obstacle> handler) {
+        return new ManifestWalker(
+                warehouse,
+                (location, parser, opener) -> open(location, file -> holding(cores, () -> parser.accept(file)), opener),
+                handler);
+    }
+
+    private void open(String location, Consumer<AvroFile> reader, BiConsumer<String, Consumer<AvroFile>> opener) {
+        holding(room, () -> {
+            paceRead();
+            opener.accept(location, reader);
+        });
     }
 
     /** Every file in or below a directory. */

@@ -3,7 +3,14 @@ package io.waybill.tables.cleanup;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import io.waybill.tables.cleanup.Differences.Level;
+import io.waybill.tables.files.StorageException;
+import io.waybill.tables.manifest.FileEntry;
+import io.waybill.tables.manifest.Manifest;
+import io.waybill.tables.manifest.ManifestWalker;
+import io.waybill.tables.manifest.Obstacle;
+import io.waybill.tables.state.ListKind;
 import io.waybill.tables.state.Roots;
+import io.waybill.tables.state.SnapshotInfo;
 import io.waybill.tables.state.TableState;
 import io.waybill.tables.state.Uncollected;
 import java.util.List;
@@ -23,10 +30,11 @@ public final class Purge {
     private final Disposal disposal;
     private final Supplier<List<String>> unshared;
     private final SetMultimap<Level, String> queued = LinkedHashMultimap.create();
-    private final FileWalk walk;
+    private final ManifestWalker walker;
     private final boolean ownsData;
     private boolean sparedAny;
     private boolean wasDenied;
+    private boolean wasRefused;
 
     /** How a purge has ended. */
     public enum Result {
@@ -45,11 +53,7 @@ public final class Purge {
         this.disposal = disposal;
         this.unshared = unshared;
         this.ownsData = ownsData;
-        this.walk = new FileWalk(disposal.storage(), (level, file) -> {
-            if (ownsData || level != Level.CONTENT) {
-                queue(level, file);
-            }
-        });
+        this.walker = disposal.storage().walker(this::note);
     }
 
     /** @param unlogged metadata files of the table that it no longer names */
@@ -58,7 +62,7 @@ public final class Purge {
             return Result.SPARED_SOME;
         }
         // Metadata files go first, so that nobody registers a table whose data is going.
-        Stream.concat(unlogged.stream(), FileWalk.looseFiles(table).stream()).forEach(file -> queue(Level.LIST, file));
+        Stream.concat(unlogged.stream(), table.looseFiles().stream()).forEach(file -> queue(Level.LIST, file));
         flush();
         boolean leftLooseFiles = wasDenied;
         wasDenied = false; // The table's rows lead to those, so no list need stay for them.
@@ -69,19 +73,48 @@ public final class Purge {
                     if (removed.snapshot() == null) {
                         queue(Level.CONTENT, removed.file());
                     } else {
-                        walk.visitList(removed.file());
+                        queueList(removed.file());
                     }
                 });
-        walk.visit(table);
+        table.list(ListKind.SNAPSHOTS)
+                .streamFrom(0)
+                .forEach(entry -> queueList(SnapshotInfo.of(entry).manifestList()));
         flush();
         if (leftLooseFiles || metRefusal()) {
             return Result.REFUSED;
         }
-        return ownsData && !walk.metUnreadableFile() && !sparedAny ? Result.ALL_GONE : Result.SPARED_SOME;
+        return ownsData && !sparedAny ? Result.ALL_GONE : Result.SPARED_SOME;
     }
 
     private boolean metRefusal() {
-        return wasDenied || walk.metRefusal();
+        return wasDenied || wasRefused;
+    }
+
+    /** A file comes only after the files that it names. */
+    private void queueList(String location) {
+        walker.forNewManifests(List.of(walker.list(location)), manifests -> manifests.forEach(this::queueManifest));
+        queue(Level.LIST, location);
+    }
+
+    private void queueManifest(Manifest manifest) {
+        walker.read(
+                manifest.path(),
+                file -> FileEntry.forEachPath(manifest, file, path -> {
+                    if (ownsData) {
+                        queue(Level.CONTENT, path);
+                    }
+                }));
+        queue(Level.MANIFEST, manifest.path());
+    }
+
+    private void note(Obstacle obstacle) {
+        StorageException refusal = obstacle.refusal();
+        if (refusal != null) {
+            wasRefused = true;
+            disposal.storage().warnOfRefusal(refusal);
+        } else if (obstacle.kind() == Obstacle.Kind.UNREADABLE) {
+            sparedAny = true;
+        }
     }
 
     private void queue(Level level, String file) {

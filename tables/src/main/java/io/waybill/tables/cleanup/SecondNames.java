@@ -105,7 +105,7 @@ public final class SecondNames {
         brought.forEach(compare);
         KnownDirectories used = KnownDirectories.before(draft);
         if (base != null && doubtful.stream().anyMatch(used::contain)) {
-            FileWalk.looseFiles(base).forEach(compare);
+            base.looseFiles().forEach(compare);
             NameIndex index = indexes.getUnchecked(base.id());
             index.search(base, draft.lineage(), doubtful, compare);
             index.advance(draft, brought);

@@ -2,13 +2,13 @@ package io.waybill.tables.cleanup;
 
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
-import io.waybill.tables.Refusal;
 import io.waybill.tables.files.StorageException;
 import io.waybill.tables.files.Warehouse;
 import io.waybill.tables.manifest.AvroFile;
 import io.waybill.tables.manifest.FileEntry;
 import io.waybill.tables.manifest.Manifest;
-import io.waybill.tables.manifest.ManifestListReader;
+import io.waybill.tables.manifest.ManifestWalker;
+import io.waybill.tables.manifest.Obstacle;
 import io.waybill.tables.memory.Reservation;
 import io.waybill.tables.state.SnapshotInfo;
 import java.util.ArrayList;
@@ -22,6 +22,7 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -41,7 +42,7 @@ public final class TableSearch {
     private final Warehouse warehouse;
     private final BooleanSupplier givesUp;
     private final MissingFiles missingFiles;
-    private final ManifestLists lists;
+    private final ManifestWalker walker;
 
     /** Manifests that have been searched lately. */
     private final Set<String> searched = new HashSet<>();
@@ -63,13 +64,13 @@ public final class TableSearch {
         this.warehouse = warehouse;
         this.givesUp = givesUp;
         this.missingFiles = new MissingFiles(warehouse, this::checkpoint);
-        this.lists = new ManifestLists(warehouse.parallel(), this::readList);
+        this.walker = new ManifestWalker(warehouse, this::open, this::note);
     }
 
     /** A list, manifest or live file that one of the refs' snapshots lacks, or null if they are whole. */
     public @Nullable String missingFromHeads(List<SnapshotInfo> heads) {
         inHistory = false;
-        lists.forEachBatch(heads.stream().takeWhile(_ -> lacks.isEmpty()).iterator(), this::search);
+        walker.forEachBatch(heads.stream().takeWhile(_ -> lacks.isEmpty()).iterator(), this::search);
         return heads.stream()
                 .map(head -> lacks.get(head.manifestList()))
                 .filter(Objects::nonNull)
@@ -96,12 +97,12 @@ public final class TableSearch {
             List<SnapshotInfo> listed =
                     some.stream().filter(it -> !isBroken(it)).toList();
             ListCover cover = new ListCover(listed);
-            lists.forEachBatch(cover.withFilesOfTheirOwn(), batch -> {
+            walker.forEachBatch(cover.withFilesOfTheirOwn(), batch -> {
                 search(batch);
                 cover.learn(batch);
             });
             if (listed.stream().anyMatch(this::isBroken) || lacksAManifest(cover)) {
-                lists.forEachBatch(listed.iterator(), this::search);
+                walker.forEachBatch(listed.iterator(), this::search);
             }
             some.stream()
                     .filter(this::isBroken)
@@ -123,7 +124,7 @@ public final class TableSearch {
         Set<String> sought = new HashSet<>();
         AtomicBoolean lacksOne = new AtomicBoolean();
         while (cover.hasMore() && !lacksOne.get()) {
-            lists.forEachBatch(cover.withManifestsOfTheirOwn(), batch -> {
+            walker.forEachBatch(cover.withManifestsOfTheirOwn(), batch -> {
                 cover.learn(batch);
                 batch.forEach(list -> list.manifests().forEach(manifest -> sought.add(manifest.path())));
                 if (sought.size() >= FILES_AT_ONCE) {
@@ -139,25 +140,20 @@ public final class TableSearch {
         return lacks.containsKey(snapshot.manifestList());
     }
 
-    private void readList(SnapshotInfo snapshot, Consumer<Manifest> manifests) {
-        noteIfOutside(snapshot.manifestList());
-        read(snapshot.manifestList(), file -> ManifestListReader.forEach(file, manifests));
-    }
-
     private void noteIfOutside(String listOrManifest) {
         if (!warehouse.contains(listOrManifest)) {
             outsideMetadata = listOrManifest;
         }
     }
 
-    private void search(List<ManifestLists.Read> batch) {
+    private void search(List<ManifestWalker.Read> batch) {
         if (searched.size() > MAX_REMEMBERED_MANIFESTS) {
             searched.clear();
         }
         Set<String> fresh = new HashSet<>();
         List<Manifest> some = new ArrayList<>();
         long files = 0;
-        for (ManifestLists.Read list : batch) {
+        for (ManifestWalker.Read list : batch) {
             for (Manifest manifest : list.manifests()) {
                 if (!searched.contains(manifest.path()) && fresh.add(manifest.path())) {
                     some.add(manifest);
@@ -208,7 +204,7 @@ public final class TableSearch {
 
     private List<String> liveFilesOf(Manifest manifest) {
         List<String> files = new ArrayList<>();
-        read(
+        walker.read(
                 manifest.path(),
                 file -> FileEntry.forEach(manifest, file, entry -> {
                     if (entry.isLive()) {
@@ -223,19 +219,18 @@ public final class TableSearch {
         return missingFiles.among(files, this::isPassedOver);
     }
 
-    private void read(String location, Consumer<AvroFile> reader) {
+    private void open(String location, Consumer<AvroFile> reader, BiConsumer<String, Consumer<AvroFile>> opener) {
+        noteIfOutside(location);
         checkpoint();
-        try {
-            var _ = Reservation.apart(() -> {
-                reader.accept(AvroFile.fetch(location, warehouse));
-                return true;
-            });
-        } catch (Refusal _) {
-            lookFor(List.of(location)).forEach(file -> lacks.put(file, file));
-        } catch (StorageException e) {
-            if (!isPassedOver(e)) {
-                throw e;
-            }
+        opener.accept(location, reader);
+    }
+
+    private void note(Obstacle obstacle) {
+        StorageException refusal = obstacle.refusal();
+        if (refusal == null) {
+            lookFor(List.of(obstacle.file())).forEach(file -> lacks.put(file, file));
+        } else if (!isPassedOver(refusal)) {
+            throw refusal;
         }
     }
 

@@ -417,6 +417,11 @@ public final class Warehouse {
         }
     }
 
+    /** The catalog does not look outside the warehouse, so a file there is taken to exist. */
+    public boolean lacks(String location) {
+        return contains(location) && Locations.isStorable(location) && !exists(location);
+    }
+
     public boolean exists(String location) {
         return sizeOf(location).isPresent();
     }

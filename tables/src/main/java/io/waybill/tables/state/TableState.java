@@ -158,6 +158,18 @@ public record TableState(
         return weight;
     }
 
+    /** The files that its metadata names directly, other than manifest lists. */
+    public List<String> looseFiles() {
+        return Stream.of(
+                        Stream.ofNullable(head.file()),
+                        list(ListKind.METADATA_LOG).stream().map(entry -> entry.field("metadata-file")),
+                        Stream.of(ListKind.STATISTICS, ListKind.PARTITION_STATISTICS)
+                                .flatMap(kind -> list(kind).stream())
+                                .map(entry -> entry.field("statistics-path")))
+                .flatMap(files -> files)
+                .toList();
+    }
+
     /** The snapshots that refs point to. */
     public List<SnapshotInfo> heads() {
         return list(ListKind.SNAPSHOTS).named(namedIds()).stream()
