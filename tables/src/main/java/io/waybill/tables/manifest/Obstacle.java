@@ -55,6 +55,7 @@ public final class Obstacle {
     }
 
     /** For a walk that cannot go on without the file: throws the failure as it came. */
+    @SuppressWarnings("DoNotCallSuggester")
     public void raise() {
         throw cause;
     }

@@ -78,9 +78,9 @@ public enum ListKind {
         boolean[] wantsMore = {true};
         ledger.scan(key(tableId, from), key(tableId, endOfRows), (key, row) -> {
             long place = ByteBuffer.wrap(key).getLong(key.length - Long.BYTES);
-            wantsMore[0] = isLog() && LogPage.isAt(place)
+            wantsMore[0] = (isLog() && LogPage.isAt(place))
                     ? LogPage.read(new Unpacker(row)).visit(this, tableId, place, from, to, visitor)
-                    : place < to && visitor.test(Entry.read(place, row));
+                    : (place < to && visitor.test(Entry.read(place, row)));
             return wantsMore[0];
         });
         return wantsMore[0];

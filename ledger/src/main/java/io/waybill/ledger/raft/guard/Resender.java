@@ -34,7 +34,7 @@ final class Resender {
                 var _ = send(storage, name, content).thenAccept(stored::complete);
             }
             try {
-                return Uninterruptibles.getUninterruptibly(stored, wait, MILLISECONDS);
+                return Boolean.TRUE.equals(Uninterruptibles.getUninterruptibly(stored, wait, MILLISECONDS));
             } catch (TimeoutException | ExecutionException _) {
                 // Only the first can happen. A future's own timeout would wake a timer's thread twice for each mark.
             }

@@ -161,6 +161,11 @@ public final class SentSnapshot {
         return expiry.hasTaken(sent);
     }
 
+    /** Whether its list can be looked into, as one that is encrypted or gone cannot. */
+    private boolean isReadable() {
+        return sent.keyId() == null && !isGone();
+    }
+
     /** The unbroken line of its ancestors that are gone, oldest first, and then itself. */
     private List<SentSnapshot> steps() {
         if (previous == null) {
@@ -206,7 +211,7 @@ public final class SentSnapshot {
 
     /** None if it is gone, or is refused as one. */
     public List<OrphanedSnapshot> asOrphan(Lineage table, @Nullable SentSnapshot parentInRequest) {
-        return sent.keyId() != null || isGone()
+        return !isReadable()
                 ? List.of()
                 : Refusal.orNone(() -> {
                     var _ = inspect(table, parentInRequest);
@@ -361,7 +366,7 @@ public final class SentSnapshot {
 
     /** See {@link UnseenDeletes}. A transaction that has deleted files already must land, or it would break its table. */
     public void requireInformedCopy(Sender sender, Draft draft, @Nullable SentSnapshot parentInRequest) {
-        if (sent.keyId() != null || isGone() || expiry.hasStruck(draft.lineage())) {
+        if (!isReadable() || expiry.hasStruck(draft.lineage())) {
             return;
         }
         Delta read = inspect(draft.lineage(), parentInRequest);
@@ -405,15 +410,13 @@ public final class SentSnapshot {
 
     /** Whether a manifest that it brings in is listed under this partition spec. One that cannot be read may be. */
     public boolean usesSpec(int specId) {
-        return sent.keyId() != null
-                || isGone()
+        return !isReadable()
                 || list.get().stream().anyMatch(it -> it.snapshotId() == sent.id() && it.partitionSpecId() == specId);
     }
 
     /** Whether a file that it adds claims this sort order. */
     public boolean usesSortOrder(int orderId) {
-        return sent.keyId() == null
-                && !isGone()
+        return isReadable()
                 && files
                         .readableEntries(list.get().stream()
                                 .filter(it -> it.snapshotId() == sent.id())
@@ -429,7 +432,7 @@ public final class SentSnapshot {
         if (schemaId != null && schemaId != table.metadata().currentSchemaId() && table.schema(schemaId) == null) {
             throw Refusal.conflict("The table has no schema %d, which snapshot %d uses".formatted(schemaId, sent.id()));
         }
-        if (sent.keyId() != null || isGone()) {
+        if (!isReadable()) {
             // Neither manifest list can be looked into.
             var _ = draft.lineage().parent(sent.parentId());
             if (!isGone()) {
@@ -600,7 +603,7 @@ public final class SentSnapshot {
     /** Before it is added, which may copy or quote them. Only its parent may hand on a manifest from outside. */
     public void requireManifestsIn(Territory territory, Lineage table, @Nullable SentSnapshot parentInRequest) {
         territory.require(sent.manifestList());
-        List<Manifest> outside = sent.keyId() != null || isGone()
+        List<Manifest> outside = !isReadable()
                 ? List.of()
                 : list.get().stream()
                         .filter(it -> !territory.contains(it.path()))
@@ -613,7 +616,7 @@ public final class SentSnapshot {
 
     /** The files that its new manifests name. One that cannot be inspected is refused as it is added. */
     public void requireFilesIn(Territory territory, Draft draft, @Nullable SentSnapshot parentInRequest) {
-        if (sent.keyId() == null && !isGone()) {
+        if (isReadable()) {
             Refusal.orNone(() -> List.of(inspect(draft.lineage(), parentInRequest)))
                     .forEach(read -> read.requireFilesIn(territory, KnownDirectories.before(draft), manifests));
             asOrphan(draft.lineage(), parentInRequest).forEach(it -> it.requirePresumedFilesIn(territory));
