@@ -72,22 +72,22 @@ class CommitCostTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             # Table | Request      | Ledger reads | Edits | Storage reads | Storage writes | At most, KB
-            PLAIN   | OUR_APPEND   |           12 |     5 |             1 |              2 |         155
+            PLAIN   | OUR_APPEND   |           11 |     5 |             1 |              2 |         155
             PLAIN   | OUR_LOAD     |            2 |     0 |             0 |              0 |          35
-            PLAIN   | STOCK_APPEND |           15 |     5 |             3 |              1 |         240
-            PLAIN   | STOCK_LOAD   |            2 |     0 |             0 |              0 |          25
-            PLAIN   | ROW_DELTA    |           19 |     6 |             5 |              1 |         310
-            PLAIN   | OVERWRITE    |           19 |     7 |             4 |              1 |         285
-            PLAIN   | EXPIRY       |           19 |    10 |             0 |              1 |         205
-            WIDE    | OUR_APPEND   |           12 |     5 |             1 |              2 |         240
-            WIDE    | STOCK_APPEND |           15 |     5 |             3 |              1 |         285
-            WIDE    | STOCK_LOAD   |            2 |     0 |             0 |              0 |          25
-            WIDE    | LARGE_APPEND |          210 |   104 |           100 |              2 |        3440
-            MANAGED | OUR_APPEND   |           12 |     5 |             1 |              2 |         160
-            MANAGED | STOCK_APPEND |           15 |     5 |             3 |              1 |         240
+            PLAIN   | STOCK_APPEND |           14 |     5 |             3 |              1 |         235
+            PLAIN   | STOCK_LOAD   |            2 |     0 |             0 |              0 |          20
+            PLAIN   | ROW_DELTA    |           18 |     6 |             5 |              1 |         310
+            PLAIN   | OVERWRITE    |           18 |     7 |             4 |              1 |         280
+            PLAIN   | EXPIRY       |           18 |    10 |             0 |              1 |         205
+            WIDE    | OUR_APPEND   |           11 |     5 |             1 |              2 |         235
+            WIDE    | STOCK_APPEND |           14 |     5 |             3 |              1 |         280
+            WIDE    | STOCK_LOAD   |            2 |     0 |             0 |              0 |          20
+            WIDE    | LARGE_APPEND |          209 |   104 |           100 |              2 |        3435
+            MANAGED | OUR_APPEND   |           11 |     5 |             1 |              2 |         150
+            MANAGED | STOCK_APPEND |           14 |     5 |             3 |              1 |         235
             MANAGED | STOCK_LOAD   |            2 |     0 |             0 |              0 |          20
-            COLD    | OUR_APPEND   |           41 |     5 |             2 |              2 |         260
-            COLD    | STOCK_APPEND |           48 |     5 |             4 |              1 |         355
+            COLD    | OUR_APPEND   |           40 |     5 |             2 |              2 |         250
+            COLD    | STOCK_APPEND |           47 |     5 |             4 |              1 |         350
             COLD    | STOCK_LOAD   |           16 |     0 |             0 |              0 |         115
             """)
     void aRequestCostsWhatIsStated(

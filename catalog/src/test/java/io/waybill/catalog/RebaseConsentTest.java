@@ -194,7 +194,7 @@ class RebaseConsentTest {
                         operation, "t", body.toString(), catalog.caller("writer", catalog.newKey(), null)))
                 .status();
         assertThat(asWriter.apply(Operation.COMMIT_TABLE, late.request())).isEqualTo(409);
-        asWriter.apply(Operation.LOAD_TABLE, "");
+        var _ = asWriter.apply(Operation.LOAD_TABLE, "");
         Prepared retry = prepare(TRINO_UPDATE);
 
         assertThat(CompletableFuture.runAsync(() -> {

@@ -1,5 +1,7 @@
 package io.waybill.catalog.owner;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.cache.CacheBuilder;
 import com.google.common.primitives.Ints;
 import io.waybill.catalog.Waits;
@@ -64,7 +66,7 @@ final class Lanes {
             });
             lastStock.set(stock);
         }
-        return lastStock.get();
+        return requireNonNull(lastStock.get());
     }
 
     private void reweigh(Lane lane) {
