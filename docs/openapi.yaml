@@ -401,6 +401,7 @@ paths:
                 properties:
                   enabled: { type: boolean }
                   waits-for: { type: string, enum: [none, worker, pause, statement, spacing], description: 'With `worker`, another has the lease. With `none`, a worker that asked has its turn.' }
+                  yield-ms: { type: integer, format: int64, description: The table's `waybill.upkeep.yield-ms` in force. }
                   spacing-ms: { type: integer, format: int64, description: The least time until the next turn. }
                   pause-ms: { type: integer, format: int64, description: The time until the last pause lapses. }
                   may-move-settled: { type: boolean, description: Whether a round may take files that have been compacted before. }

@@ -85,6 +85,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [Finishing with idle tables](idle-tables.md)
 - [Ranking tables by their health](table-health.md)
 - [The compaction job](compaction-job.md)
+- [Upkeep without Spark](upkeep.md)
 - [Upkeep yields to statements](yielding.md)
 
 ## Ownership and failover

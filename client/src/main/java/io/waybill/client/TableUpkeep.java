@@ -42,7 +42,13 @@ public final class TableUpkeep {
      * @param pause how long it is until the last pause lapses
      * @param eraseThrough the sequence number by which deleted rows are to leave storage, or -1
      */
-    public record Lease(Wait waitsFor, Duration spacing, Duration pause, boolean mayMoveSettled, long eraseThrough) {}
+    public record Lease(
+            Wait waitsFor,
+            Duration longestStatement,
+            Duration spacing,
+            Duration pause,
+            boolean mayMoveSettled,
+            long eraseThrough) {}
 
     /** That a snapshot has no file with a row that was deleted by a sequence number. */
     public record Erased(long through, long snapshotId) {}
@@ -80,6 +86,7 @@ public final class TableUpkeep {
                 ? null
                 : new Lease(
                         Wait.valueOf(answer.required("waits-for").asText().toUpperCase(Locale.ROOT)),
+                        Duration.ofMillis(answer.required("yield-ms").asLong()),
                         Duration.ofMillis(answer.required("spacing-ms").asLong()),
                         Duration.ofMillis(answer.required("pause-ms").asLong()),
                         answer.required("may-move-settled").asBoolean(),

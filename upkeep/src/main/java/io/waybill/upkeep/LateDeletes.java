@@ -38,7 +38,7 @@ final class LateDeletes {
 
     private final Table table;
     private final Deletes deletes;
-    private final Map<DataFile, Roaring64NavigableMap> toWrite = new IdentityHashMap<>();
+    private final IdentityHashMap<DataFile, Roaring64NavigableMap> toWrite = new IdentityHashMap<>();
 
     /** The delete files of the inputs that have had late ones. */
     private final DeleteFileSet sources = DeleteFileSet.create();

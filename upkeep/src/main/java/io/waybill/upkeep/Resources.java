@@ -28,6 +28,7 @@ final class Resources implements AutoCloseable {
 
     final Semaphore files;
     final int filesPerRound;
+    final int maxDeleteFiles;
 
     /** @param wantedThreads 0 for as many as the cores and the heap allow */
     Resources(long heapBytes, int wantedThreads) {
@@ -39,6 +40,7 @@ final class Resources implements AutoCloseable {
         int allFiles = Math.clamp(heapBytes / 4 / BYTES_PER_FILE, 4, Integer.MAX_VALUE);
         this.files = new Semaphore(allFiles, true);
         this.filesPerRound = Math.min(MAX_ROUND_FILES, allFiles / 4);
+        this.maxDeleteFiles = allFiles - filesPerRound;
     }
 
     @Override

@@ -46,8 +46,6 @@ final class Rewriter {
     private static final int MAX_TRIES = 4;
 
     private static final long BYTES_PER_KEY = 160;
-    private static final String TOO_LARGE =
-            ", for which upkeep has no room. Give it a larger heap or fewer threads, or run the Spark job";
 
     private final Table table;
     private final Schema schema;
@@ -98,7 +96,8 @@ final class Rewriter {
                 .filter(task -> largestRowGroup(task.file()) > memory)
                 .forEach(task -> faults.put(
                         task.file().location(),
-                        "It may have a row group of %,d bytes%s".formatted(largestRowGroup(task.file()), TOO_LARGE)));
+                        "It may have a row group of %,d bytes%s"
+                                .formatted(largestRowGroup(task.file()), LeftAlone.TOO_LARGE)));
         for (int tries = 0; ; tries++) {
             faults.forEach(onFault);
             sound.removeIf(task -> faults.containsKey(task.file().location()));
@@ -120,7 +119,7 @@ final class Rewriter {
                 task -> task.deletes().stream().filter(Deletes::isByEquality).forEach(byEquality::add));
         long keys = byEquality.stream().mapToLong(DeleteFile::recordCount).sum();
         if (keys > memory / BYTES_PER_KEY) {
-            throw new LeftAlone("A partition has %,d equality deletes%s".formatted(keys, TOO_LARGE));
+            throw new LeftAlone("A partition has %,d equality deletes%s".formatted(keys, LeftAlone.TOO_LARGE));
         }
         Function<ContentFile<?>, InputFile> files = fetchInOrder(byEquality, group);
         Schema read = withKeyColumns(byEquality);

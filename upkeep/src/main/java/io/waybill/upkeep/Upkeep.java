@@ -22,7 +22,7 @@ import org.apache.iceberg.catalog.Namespace;
  */
 public final class Upkeep implements AutoCloseable {
     /** Most of them only wait, for a thread that rewrites or for their turn. */
-    private static final int MAX_VISITS = 32;
+    private static final int MAX_VISITS = 128;
 
     private static final Duration SHORTEST_RANKING_PAUSE = Duration.ofSeconds(3);
     private static final Duration LONGEST_RANKING_PAUSE = Duration.ofMinutes(5);

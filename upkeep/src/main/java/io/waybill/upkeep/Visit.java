@@ -1,5 +1,6 @@
 package io.waybill.upkeep;
 
+import static com.google.common.collect.Comparators.max;
 import static io.waybill.client.compaction.Plan.sequenceOf;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
@@ -42,10 +43,12 @@ final class Visit {
     /** No group begins later, so that a large table takes turns with the others and a kill loses little. */
     private static final Duration LONGEST_ROUND = Duration.ofSeconds(60);
 
-    private static final Duration TOP_UP_PAUSE = Duration.ofMinutes(1);
+    private static final Duration SHORTEST_TOP_UP_PAUSE = Duration.ofSeconds(5);
 
-    /** A visit holds memory while it waits. Waybill's client pauses for 15 minutes at most. */
-    private static final int MAX_WAITS = 20;
+    /** A visit holds memory while it waits. It outlasts a pause of Waybill's client, and all of the owner's patience. */
+    private static final Duration USUAL_WAIT = Duration.ofMinutes(20);
+
+    private static final int STATEMENTS_PER_WAIT = 10;
 
     private static final int MAX_GROUP_FILES = 2000;
 
@@ -149,29 +152,45 @@ final class Visit {
         resources.files.acquire(room);
         held = room;
         try {
-            Survey survey = Survey.of(table, snapshot, rulesFor(table), held);
-            // An equality delete holds the keys of its rows, so it must go too.
-            boolean isErasing = survey.hasFileThatMustMove() || survey.oldestDeletes() <= terms.eraseThrough();
-            if (terms.eraseThrough() >= 0 && !isErasing) {
-                erased = new TableUpkeep.Erased(terms.eraseThrough(), snapshot.snapshotId());
-                end(Outcome.DONE, "No file of main has an erased row");
-            }
-            if (!survey.isWorthwhile() && !isErasing) {
-                survey.recordWhatIsLeft();
-            } else if (!survey.plan().groups().isEmpty()) {
-                rewrite(survey, start);
-                preparation = Duration.ofNanos(System.nanoTime() - start);
-                commit(table);
-            }
+            prepare(Survey.of(table, snapshot, rulesFor(table), resources.filesPerRound), start);
+            preparation = Duration.ofNanos(System.nanoTime() - start);
+            commit(table);
         } finally {
             resources.files.release(held);
             discard(table, prepared);
         }
     }
 
+    private void prepare(Survey survey, long start) throws InterruptedException {
+        // An equality delete holds the keys of its rows, so it must go too.
+        boolean isErasing = survey.hasFileThatMustMove() || survey.oldestDeletes() <= terms.eraseThrough();
+        if (terms.eraseThrough() >= 0 && !isErasing) {
+            erased = new TableUpkeep.Erased(
+                    terms.eraseThrough(), survey.snapshot().snapshotId());
+            end(Outcome.DONE, "No file of main has an erased row");
+        }
+        if (!survey.isWorthwhile() && !isErasing) {
+            survey.recordWhatIsLeft();
+        } else if (!survey.plan().groups().isEmpty()) {
+            rewrite(survey, start);
+        }
+    }
+
+    /** A survey holds some of a snapshot's data files, and all of its delete files. */
     private int roomFor(Snapshot snapshot) {
-        long files = Finding.number(snapshot.summary(), SnapshotSummary.TOTAL_DATA_FILES_PROP, Long.MAX_VALUE);
-        return Math.clamp(files, 1, resources.filesPerRound);
+        long data = Finding.number(snapshot.summary(), SnapshotSummary.TOTAL_DATA_FILES_PROP, Long.MAX_VALUE);
+        long deletes = Finding.number(snapshot.summary(), SnapshotSummary.TOTAL_DELETE_FILES_PROP, 0);
+        if (deletes > resources.maxDeleteFiles) {
+            throw new LeftAlone("The table has %,d delete files%s".formatted(deletes, LeftAlone.TOO_LARGE));
+        }
+        return Math.clamp(data, 1, resources.filesPerRound) + (int) Math.max(0, deletes);
+    }
+
+    /** While it waits, a visit holds only the files of its groups. */
+    private void giveBackRoom() {
+        int surplus = Math.max(0, held - taken.size());
+        held -= surplus;
+        resources.files.release(surplus);
     }
 
     /**
@@ -247,16 +266,22 @@ final class Visit {
     }
 
     private void commit(Table planned) throws IOException, InterruptedException {
-        for (int waits = 0, tries = 0; !prepared.isEmpty(); ) {
-            switch (lease.awaitTurn(new Ready(movesSettled, tries >= POLITE_TRIES), TOP_UP_PAUSE)) {
+        Duration statement = terms.longestStatement();
+        Duration topUpPause =
+                max(SHORTEST_TOP_UP_PAUSE, statement.multipliedBy(2).dividedBy(3));
+        Duration longest = max(USUAL_WAIT, statement.multipliedBy(STATEMENTS_PER_WAIT));
+        long start = System.nanoTime();
+        for (int tries = 0; !prepared.isEmpty(); ) {
+            giveBackRoom();
+            switch (lease.awaitTurn(new Ready(movesSettled, tries >= POLITE_TRIES), topUpPause)) {
                 case BEGUN -> tryCommit(planned, ++tries);
                 case NEVER -> {
                     end(Outcome.LOST, "The table no longer asks for upkeep");
                     return;
                 }
                 case NOT_YET -> {
-                    if (++waits == MAX_WAITS) {
-                        end(Outcome.LOST, "It had no turn for " + MAX_WAITS + " minutes");
+                    if (System.nanoTime() - start > longest.toNanos()) {
+                        end(Outcome.LOST, "It had no turn for " + longest.toMinutes() + " minutes");
                         return;
                     }
                     topUp(planned);
@@ -276,12 +301,14 @@ final class Visit {
         if (snapshot == null || !table.uuid().equals(planned.uuid()) || snapshot.sequenceNumber() < readSequence) {
             return;
         }
-        int more = Math.max(0, roomFor(snapshot) - held);
-        if (held + more < resources.filesPerRound && resources.files.tryAcquire(more)) {
-            held += more;
-            Survey survey = Survey.of(table, snapshot, rulesFor(table), held);
+        int room = roomFor(snapshot);
+        if (resources.files.tryAcquire(room)) {
+            held += room;
+            Survey survey = Survey.of(table, snapshot, rulesFor(table), resources.filesPerRound);
             int files = survey.plan().groups().stream().mapToInt(List::size).sum();
-            if (survey.newestKeys() <= readSequence && files >= Finding.FILES_THRESHOLD) {
+            if (survey.newestKeys() <= readSequence
+                    && files >= Finding.FILES_THRESHOLD
+                    && files + taken.size() <= resources.filesPerRound) {
                 rewrite(survey, start);
             }
         }

@@ -7,6 +7,8 @@ import io.waybill.catalog.names.Names;
 import io.waybill.catalog.upkeep.UpkeepRow.Erasure;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Rows;
+import io.waybill.protocol.Problem;
+import io.waybill.tables.Refusal;
 import io.waybill.tables.cleanup.CollectorRows.Enrolment;
 import io.waybill.tables.cleanup.Orphans;
 import io.waybill.tables.cleanup.Retention;
@@ -19,6 +21,7 @@ import io.waybill.tables.state.Uncollected;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Semaphore;
 import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.util.JsonUtil;
 import org.jspecify.annotations.Nullable;
@@ -30,11 +33,15 @@ import org.jspecify.annotations.Nullable;
 public final class ErasureReport {
     private static final int PAGE = 1000;
 
+    /** Each may read a row for every snapshot that has expired in the last two days. */
+    private static final int AT_ONCE = 2;
+
     /** The rounds of expiry and of the collector, and their batches. */
     private static final Duration SLACK = Duration.ofMinutes(15);
 
     private final Ledger ledger;
     private final Collector collector;
+    private final Semaphore room = new Semaphore(AT_ONCE);
 
     ErasureReport(Ledger ledger, Collector collector) {
         this.ledger = ledger;
@@ -90,8 +97,7 @@ public final class ErasureReport {
                         : "The tag or branch " + holders.ref + " is from before the rewrite. Drop it";
             }
             if (oldest == null || oldest.serial() > holders.lastSerial) {
-                boolean isWaiting =
-                        roots.removed(0).flatMap(List::stream).anyMatch(row -> mayHoldRows(row, holders.lastSerial));
+                boolean isWaiting = hasFilesToDelete(roots, holders.lastSerial);
                 report.put("stage", "deleting");
                 if (!isWaiting) {
                     String doubt = doubtAtTheEnd(subject, erasure, directories);
@@ -137,6 +143,17 @@ public final class ErasureReport {
                         .map(Map.Entry::getKey)
                         .findFirst()
                         .orElse(null));
+    }
+
+    private boolean hasFilesToDelete(Roots roots, long lastSerial) {
+        if (!room.tryAcquire()) {
+            throw new Refusal(Problem.OVERLOADED, "The node is already looking at " + AT_ONCE + " erasures");
+        }
+        try {
+            return roots.removed(0).flatMap(List::stream).anyMatch(row -> mayHoldRows(row, lastSerial));
+        } finally {
+            room.release();
+        }
     }
 
     /** A file that storage would not delete has a row of its own, as do the lists and manifests that a rebase replaced. */

@@ -82,6 +82,7 @@ public final class Janitor {
     private final PacedStorage storage;
     private final CollectionReport report;
     private final Room looks;
+    private final ErasureReport erasures;
     private volatile long nextGarbageMillis;
     private volatile boolean hasEnteredViews;
 
@@ -103,6 +104,7 @@ public final class Janitor {
                 warehouse, new RequestBudget(platform, settings.collectorRequests())::spend, settings.hidesRetries());
         this.deleter = new Deleter(ledger, pipeline, warehouse, storage);
         this.collector = new Collector(ledger, pipeline, storage, deleter);
+        this.erasures = new ErasureReport(ledger, collector);
         this.report = new CollectionReport(ledger, pipeline, collector, deleter);
     }
 
@@ -115,7 +117,7 @@ public final class Janitor {
     }
 
     public ErasureReport erasures() {
-        return new ErasureReport(ledger, collector);
+        return erasures;
     }
 
     public CollectionReport report() {

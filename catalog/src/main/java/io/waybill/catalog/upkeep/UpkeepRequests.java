@@ -119,6 +119,7 @@ public final class UpkeepRequests {
                                     now)
                             : lease.waitAt(now);
             reply.put("waits-for", Ascii.toLowerCase(wait.name()))
+                    .put("yield-ms", table.yieldMillis)
                     .put("spacing-ms", lease.spacingLeft(now))
                     .put("may-move-settled", lease.mayMoveSettled(now));
         }

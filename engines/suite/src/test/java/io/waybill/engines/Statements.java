@@ -1,5 +1,6 @@
 package io.waybill.engines;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import static java.util.stream.Collectors.joining;
 
 import java.time.Duration;
@@ -14,7 +15,7 @@ final class Statements {
 
     final String label;
     final List<String> losses = new ArrayList<>();
-    volatile int landed;
+    final AtomicInteger landed = new AtomicInteger();
 
     private final Engine engine;
     private final String table;
@@ -56,7 +57,7 @@ final class Statements {
         try {
             engine.run(statement);
             ids.forEach(id -> orders.model.compute(id, (_, revision) -> merges ? revision + 1 : null));
-            landed++;
+            landed.incrementAndGet();
         } catch (IllegalStateException e) {
             outcome = "LOST " + e.getMessage().lines().skip(2).findFirst().orElse("");
             losses.add(outcome);

@@ -67,7 +67,7 @@ class StreamingSoakTest {
     private long startNanos;
     private LocalCluster cluster;
 
-    private record Sample(Duration at, double value) {}
+    private record Sample(Duration at, long value) {}
 
     @AfterEach
     void killEverything() throws Exception {
@@ -114,7 +114,7 @@ class StreamingSoakTest {
         orders.close();
 
         System.out.println(Files.readString(cluster.upkeep().log()));
-        engines.forEach(it -> System.out.printf("%s: %d landed, %d lost%n", it.label, it.landed, it.losses.size()));
+        engines.forEach(it -> System.out.printf("%s: %d landed, %d lost%n", it.label, it.landed.get(), it.losses.size()));
         List<String> grown = IS_SOAK ? compareHalves() : List.of();
         assertThat(orders.failures).isEmpty();
         String all = "SELECT id, revision FROM waybill." + name;
@@ -128,7 +128,7 @@ class StreamingSoakTest {
         System.out.printf("Spark and Trino read the model's %d rows%n", orders.model.size());
         if (IS_SOAK) {
             assertThat(engines.getLast().losses).isEmpty();
-            assertThat(engines.get(0).landed + engines.get(1).landed)
+            assertThat(engines.get(0).landed.get() + engines.get(1).landed.get())
                     .isGreaterThanOrEqualTo(
                             19 * (engines.get(0).losses.size() + engines.get(1).losses.size()));
             assertThat(grown).isEmpty();
@@ -196,7 +196,7 @@ class StreamingSoakTest {
                 .mapToLong(FileInfo::size)
                 .summaryStatistics();
         note("objects", sizes.getCount());
-        note("stored MB", sizes.getSum() / 1e6);
+        note("stored MB", sizes.getSum() / 1_000_000);
         say("%d live files, a query of %d ms, %d objects of %d MB"
                 .formatted(files, millis, sizes.getCount(), sizes.getSum() / 1_000_000));
     }
@@ -233,7 +233,7 @@ class StreamingSoakTest {
     }
 
     private boolean hasSeenEverything(List<Statements> engines) {
-        return rounds() >= 3 && samples.containsKey("kills") && engines.stream().allMatch(it -> it.landed >= 2);
+        return rounds() >= 3 && samples.containsKey("kills") && engines.stream().allMatch(it -> it.landed.get() >= 2);
     }
 
     /** Prints each figure for the two halves of the run after storage has filled, and returns those that grew too much. */
@@ -257,7 +257,7 @@ class StreamingSoakTest {
     private double summarize(String figure, Duration from, Duration to) {
         double[] values = samples.get(figure).stream()
                 .filter(it -> it.at.compareTo(from) >= 0 && it.at.compareTo(to) < 0)
-                .mapToDouble(Sample::value)
+                .mapToDouble(it -> (double) it.value)
                 .toArray();
         assertThat(values).as("a soak of over %d minutes has samples", FILLING.toMinutes()).isNotEmpty();
         return figure.equals("commit ms")
@@ -282,7 +282,7 @@ class StreamingSoakTest {
         }
     }
 
-    private void note(String figure, double value) {
+    private void note(String figure, long value) {
         samples.computeIfAbsent(figure, _ -> new ConcurrentLinkedQueue<>()).add(new Sample(elapsed(), value));
     }
 

@@ -43,6 +43,7 @@ import org.apache.parquet.schema.MessageTypeParser;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What upkeep does where it cannot simply compact. {@link UpkeepDifferentialTest} has the usual changes. */
@@ -241,6 +242,55 @@ class UpkeepTest extends WithUpkeep {
         waybill("upkeep", "resume", named("orders"));
 
         assertThat(upkeep.get()).contains("110 data files into 3");
+    }
+
+    /** With an upsert the new files must wait, since one sequence number for all would hide the old rows from its delete. */
+    @ParameterizedTest
+    @CsvSource({"false, 215", "true, 110"})
+    void filesThatComeDuringALongWaitJoinTheRound(boolean upserts, int landing) throws Exception {
+        DrawnTable drawn = withSmallFiles("orders", 2);
+        AtomicReference<List<String>> rows = new AtomicReference<>();
+        AtomicBoolean hasLookedAgain = new AtomicBoolean();
+
+        String printed = runUpkeep((attempt, wire) -> {
+            boolean asksForTurn = new String(attempt.call().body(), UTF_8).contains("\"turn\"");
+            if (asksForTurn && rows.get() == null) {
+                waybill("upkeep", "pause", named("orders"));
+                drawn.deleteByPosition(20, false);
+                drawn.append(105);
+                if (upserts) {
+                    drawn.upsert("part");
+                }
+                rows.set(drawn.rows());
+            } else if (asksForTurn && hasLookedAgain.get()) {
+                waybill("upkeep", "resume", named("orders"));
+            } else if (rows.get() != null && attempt.call().path().contains("/changes")) {
+                hasLookedAgain.set(true);
+            }
+            return wire.send(attempt);
+        });
+
+        assertThat(printed).contains("done; " + landing + " data files", " 0 conflicts");
+        assertThat(drawn.rows()).isEqualTo(rows.get());
+    }
+
+    @Test
+    void manifestsAreMergedAndRowsKeepTheirIds() throws Exception {
+        DrawnTable drawn = new DrawnTable(writer(), named("orders"), new Random(1), 3, List.of(FileFormat.AVRO));
+        drawn.table
+                .updateProperties()
+                .set(TableProperties.MANIFEST_MERGE_ENABLED, "false")
+                .set(TableProperties.WRITE_TARGET_FILE_SIZE_BYTES, "1")
+                .commit();
+        for (int i = 0; i < 205; i++) {
+            drawn.append(1);
+        }
+        List<String> rows = drawn.rows();
+
+        assertThat(runUpkeep()).contains("done; 0 data files", "205 manifests rewritten");
+
+        assertThat(drawn.rows()).isEqualTo(rows);
+        assertThat(drawn.table.currentSnapshot().allManifests(drawn.table.io())).hasSize(1);
     }
 
     private DrawnTable withSmallFiles(String table, int format) {

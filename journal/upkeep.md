@@ -1,0 +1,38 @@
+# Upkeep without Spark
+
+## The problem
+
+A managed table was expired but never compacted. A team had to host, schedule and watch a Spark job, and four minutes without it took a Trino query from 0.2 s to 36 s. The job also stayed on one table, and showed no progress.
+
+**The roofline.** At 60 files a second, a round of 90 s has 5,400 files of a few KiB. Each costs one GET of about 35 ms, so 32 at once take 6 s. The bytes cost nothing beside that. A large file is bound by the CPU that decodes and encodes its rows.
+
+## Choices
+
+| Question | Chosen | Instead of |
+| --- | --- | --- |
+| Where it runs | A process of its own, whose Parquet, ORC and Hadoop are not on a node's class path in the package | In the nodes, where one large row group could cost an election |
+| How `up` stays light | An idle process, started once the cluster is ready and not waited for. It asks for a ranking at most 1% of the time. `demo`, `bench` and the tests start none | Starting it when a table asks. A detached cluster has no process that could |
+| Where leases live | In the memory of the table's owner. Only pauses, the last run and an erasure are in the log | In the log, at a write every 3 s for each table. Every commit is validated, so a lost lease only wastes work |
+| How tables share it | One round for each lease, with the longest overdue first | A visit that lasts until the table is done, as in the job |
+| How a commit is validated | It compares each input's deletes as they were read with those of the newest snapshot, and the catalog validates from there | From the plan's snapshot, minutes and thousands of snapshots earlier. That can only refuse, and cannot carry a delete over |
+| Equality deletes | One map for a group, from each key to its highest sequence number | Iceberg's `DeleteFilter`, which builds a set of all keys again for each data file |
+| Where a new file is written | To a nameless local file, which is read back, compared by a checksum for each input, and then uploaded | Straight to storage. A managed table's keys cannot delete, so a faulty file would stay, with its rows |
+| Memory on a large table | A sample of whole partitions, drawn anew each time | The first 50,000 files, among which those that can never be merged would hide all others |
+| Erasure | A request with a sequence number, whose stages are read from the table's rows | A limit on the age of deletes. A later deletion vector takes over an earlier one's rows, so a delete has no age |
+
+[Yielding](yielding.md) has its own entry.
+
+## What went wrong
+
+- **Reading a file back cannot see a misreading.** A tester, a model, imported a column of unsigned 32-bit numbers. Iceberg's reader gave 3,000,000,000 as a negative number, and upkeep stored that for good.
+  Parquet columns must now have a type from a list that is known to be read exactly. Bytes that are not UTF-8 are the same kind of fault: the reader replaces them, so a file that shows U+FFFD is read again as bytes.
+- One such file first failed its whole group, in every round. A try now collects all faulty files, and the group goes again without them.
+- An erasure first said "gone" while its file lay outside the table's directories, where the catalog deletes nothing. Its own test found that. It now names the directory.
+- A visit gave up after 20 minutes whatever the table's `yield-ms`, so a long one could have kept it from ever committing.
+- Iceberg lets a rewrite add a delete file only in place of another. A late delete file that also names files which stay is therefore split, and then removed.
+
+## What is left
+
+- Upkeep does not sort, and a merge of sorted files is not sorted.
+- A killed process leaves its uploaded files as orphans, which may hold erased rows until `waybill.managed.orphan-age-ms` has passed.
+- It has no metrics of its own. The catalog's health metrics and their alert show when it falls behind.
