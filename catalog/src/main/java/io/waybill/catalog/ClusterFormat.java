@@ -4,6 +4,7 @@ import static io.waybill.ledger.FormatLevel.numberIn;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.waybill.catalog.keys.Transaction;
+import io.waybill.catalog.legacy.KeylessFences;
 import io.waybill.ledger.FormatLevel;
 import io.waybill.ledger.KeyTag;
 import io.waybill.ledger.Ledger;
@@ -11,7 +12,6 @@ import io.waybill.ledger.Packer;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -75,17 +75,9 @@ public final class ClusterFormat {
         transaction.put(knownBy(self), new Packer().number(newest).pack());
         if (shared > current) {
             transaction.put(FormatLevel.key(), new Packer().number(shared).pack());
-            deleteFencesOfKeylessAppends(transaction);
+            KeylessFences.delete(transaction);
         }
         return ledger.propose(transaction.command(null)).thenCompose(_ -> negotiate(members));
-    }
-
-    /** Only 0.5.0 writes these rows, and rows never lapse. */
-    private static void deleteFencesOfKeylessAppends(Transaction transaction) {
-        IntStream.range(0, 1 << 12)
-                .mapToObj(fence -> KeyTag.KEY_FENCE.key().number(fence).tag('r').pack())
-                .filter(key -> transaction.uncheckedRows().get(key) != null)
-                .forEach(transaction::delete);
     }
 
     private static byte[] knownBy(String member) {

@@ -9,6 +9,7 @@ import io.waybill.catalog.Caller;
 import io.waybill.catalog.Principal;
 import io.waybill.catalog.Waits;
 import io.waybill.catalog.events.Event.Name;
+import io.waybill.catalog.legacy.MaskedKeys;
 import io.waybill.ledger.Command;
 import io.waybill.ledger.Condition;
 import io.waybill.ledger.Derivation;
@@ -284,7 +285,7 @@ public final class Decider {
         // A key from a clock that ran ahead outlives its record's answer, and must not be taken for unseen then.
         long mintedAt = Keys.mintedAtMillis(key);
         boolean inLastMinutes = isPastLifetime(mintedAt - MAX_CLOCK_LEAD.toMillis()) && !isPastLifetime(mintedAt);
-        return KeySpace.former(key, principal).stream()
+        return MaskedKeys.former(key, principal).stream()
                 .filter(it -> ledger.record(it) != null || (inLastMinutes && !(probe(it) instanceof Verdict.Stale)))
                 .filter(_ -> ledger.record(stored) == null)
                 .findFirst()

@@ -29,9 +29,9 @@ import io.waybill.tables.commit.Change;
 import io.waybill.tables.commit.Confined;
 import io.waybill.tables.commit.register.Import;
 import io.waybill.tables.commit.runs.Extras;
-import io.waybill.tables.commit.runs.RegisteredRuns;
 import io.waybill.tables.commit.runs.Repeats;
 import io.waybill.tables.files.Uploads;
+import io.waybill.tables.legacy.FirstFormatRegisters;
 import io.waybill.tables.state.Authorship;
 import io.waybill.tables.state.Definition;
 import io.waybill.tables.state.Definition.Placement;
@@ -169,7 +169,7 @@ final class Target {
     private List<Repeats.Earlier> search(Rows rows) {
         if (!meansAnother(draft)) {
             if (draft != null && repeats.snapshots() > 0) {
-                RegisteredRuns.recover(draft);
+                FirstFormatRegisters.recover(draft);
             }
             return draft == null ? List.of() : repeats.earlierUnlessSuperseded(draft.lineage());
         }

@@ -35,6 +35,7 @@ import io.waybill.ledger.raft.guard.Marks;
 import io.waybill.ledger.raft.guard.Repair;
 import io.waybill.ledger.raft.guard.Surveyor;
 import io.waybill.ledger.raft.guard.Vouching;
+import io.waybill.ledger.raft.legacy.UpgradeHold;
 import io.waybill.ledger.raft.net.Dispatcher;
 import io.waybill.ledger.raft.net.Network;
 import io.waybill.ledger.raft.net.Topic.Lane;

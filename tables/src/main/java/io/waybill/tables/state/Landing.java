@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param listsAll on the first landing of a run's record, whether the record has every landing that the run ever had
  * @param lapsed the highest number whose record an earlier release let lapse and noted here, or {@link Runs#NONE}
  */
-record Landing(long number, Place place, Receipt receipt, boolean listsAll, long lapsed) {
-    Landing(long number, Place place, Receipt receipt, boolean listsAll) {
+public record Landing(long number, Place place, Receipt receipt, boolean listsAll, long lapsed) {
+    public Landing(long number, Place place, Receipt receipt, boolean listsAll) {
         this(number, place, receipt, listsAll, Runs.NONE);
     }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Unpacker;
 import io.waybill.tables.Receipt;
+import io.waybill.tables.legacy.FirstFormatRuns;
 import io.waybill.tables.state.Ancestry.Answer;
 import io.waybill.tables.state.Ancestry.Place;
 import java.nio.ByteBuffer;

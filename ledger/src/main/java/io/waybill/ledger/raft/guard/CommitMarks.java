@@ -6,12 +6,11 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.alipay.sofa.jraft.entity.LogId;
 import com.google.common.collect.Comparators;
 import io.waybill.ledger.raft.MarkStore;
+import io.waybill.ledger.raft.legacy.NamedMarks;
 import java.util.List;
 import java.util.concurrent.BlockingDeque;
 import java.util.concurrent.LinkedBlockingDeque;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /**
@@ -26,9 +25,6 @@ import java.util.stream.IntStream;
  */
 final class CommitMarks {
     static final int LANES = 8;
-
-    /** Release 0.3.0 named each mark after its term and index. */
-    private static final Pattern RELEASED_NAME = Pattern.compile(".*/(\\d{1,18})-(\\d{1,18})");
 
     private static final class Lane {
         final Series series;
@@ -71,11 +67,7 @@ final class CommitMarks {
                 IntStream.range(0, LANES).boxed(), lane -> new Lane(new Series(location, folder + lane + "/")));
         List<LogId> marks = lanes.stream().anyMatch(lane -> lane.last > 0)
                 ? lanes.stream().map(lane -> lane.mark).toList()
-                : location.list(folder).stream()
-                        .map(RELEASED_NAME::matcher)
-                        .filter(Matcher::matches)
-                        .map(name -> new LogId(Long.parseLong(name.group(2)), Long.parseLong(name.group(1))))
-                        .toList();
+                : NamedMarks.in(location, folder);
         return new CommitMarks(lanes, marks.stream().reduce(new LogId(), Comparators::max));
     }
 

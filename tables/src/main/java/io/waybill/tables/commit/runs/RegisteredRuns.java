@@ -1,17 +1,10 @@
 package io.waybill.tables.commit.runs;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import io.waybill.tables.state.Draft;
-import io.waybill.tables.state.Entry;
 import io.waybill.tables.state.Lineage;
-import io.waybill.tables.state.ListKind;
 import io.waybill.tables.state.Origin;
-import io.waybill.tables.state.RowKind;
 import io.waybill.tables.state.Run;
-import io.waybill.tables.state.Runs;
 import io.waybill.tables.state.SnapshotInfo;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -20,7 +13,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
-import org.apache.iceberg.SnapshotRef;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +24,6 @@ import org.jspecify.annotations.Nullable;
  * {@linkplain Run#part part}.
  */
 public final class RegisteredRuns {
-    private static final int MAX_RECOVERED_PER_SERIES = 1000;
 
     private final List<Lineage> originals;
     private final long lastSequenceNumber;
@@ -99,44 +90,6 @@ public final class RegisteredRuns {
         return new Origin(branch, known == null ? List.of() : known.extras(), List.copyOf(runs));
     }
 
-    /**
-     * Gives records to the runs that the first storage format registered, once for each table. Those snapshots are the
-     * table's oldest, and share a version.
-     */
-    public static void recover(Draft draft) {
-        Lineage table = draft.lineage();
-        byte[] done = RowKind.RUNS_RECOVERED.of(table.tableId()).pack();
-        if (draft.lastSerial() == 0
-                || !table.ancestry().beganWithoutLines()
-                || table.rows().get(done) != null) {
-            return;
-        }
-        table.rows().put(done, new byte[0]);
-        Runs runs = new Runs(table);
-        Multiset<Run> series = HashMultiset.create();
-        List<Map.Entry<Long, List<Run>>> unrecorded = new ArrayList<>();
-        List<SnapshotInfo> oldest = oldest(draft);
-        long last =
-                oldest.stream().mapToLong(SnapshotInfo::sequenceNumber).max().orElse(0);
-        RegisteredRuns registered = new RegisteredRuns(oldest, last, List.of());
-        for (SnapshotInfo snapshot : oldest.reversed()) {
-            if (!Origin.of(table, snapshot.id()).runs().isEmpty()) {
-                return; // A later format has added these.
-            }
-            List<Run> own = registered.originOf(table, snapshot, null, List::of).runs().stream()
-                    .filter(run -> !runs.knowsSeriesOf(run) && series.count(run.numbered(0)) < MAX_RECOVERED_PER_SERIES)
-                    .toList();
-            own.forEach(run -> series.add(run.numbered(0)));
-            if (!own.isEmpty()) {
-                unrecorded.add(Map.entry(snapshot.id(), own));
-            }
-        }
-        for (var snapshot : unrecorded.reversed()) {
-            new Origin(SnapshotRef.MAIN_BRANCH, List.of(), snapshot.getValue()).record(table, snapshot.getKey());
-            snapshot.getValue().forEach(run -> runs.record(run, snapshot.getKey()));
-        }
-    }
-
     /** Null if no original knows the snapshot, or if it landed in the first storage format, which recorded no origins. */
     private @Nullable Origin recordedOrigin(long snapshotId) {
         for (Lineage original : originals) {
@@ -172,16 +125,5 @@ public final class RegisteredRuns {
 
     private static @Nullable Run writersRun(SnapshotInfo snapshot) {
         return WriterSequence.runIn(snapshot.summary(), "");
-    }
-
-    private static List<SnapshotInfo> oldest(Draft draft) {
-        Entry first = draft.list(ListKind.SNAPSHOTS).streamFrom(0).findFirst().orElse(null);
-        return first == null
-                ? List.of()
-                : draft.list(ListKind.SNAPSHOTS)
-                        .streamFrom(0)
-                        .takeWhile(first::isOfSameVersion)
-                        .map(SnapshotInfo::of)
-                        .toList();
     }
 }

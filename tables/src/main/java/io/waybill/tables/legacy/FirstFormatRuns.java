@@ -1,16 +1,21 @@
-package io.waybill.tables.state;
+package io.waybill.tables.legacy;
 
 import com.google.common.primitives.Longs;
 import io.waybill.ledger.Unpacker;
 import io.waybill.tables.Receipt;
 import io.waybill.tables.state.Ancestry.Place;
+import io.waybill.tables.state.Landing;
+import io.waybill.tables.state.Lineage;
+import io.waybill.tables.state.RowKind;
+import io.waybill.tables.state.Run;
+import io.waybill.tables.state.SinkCheckpoint;
 import org.jspecify.annotations.Nullable;
 
 /** Reads what the first storage format kept in place of runs' records: each writer's and Spark query's last landing. */
-final class FirstFormatRuns {
+public final class FirstFormatRuns {
     private FirstFormatRuns() {}
 
-    static @Nullable Landing lastOf(Lineage table, Run series) {
+    public static @Nullable Landing lastOf(Lineage table, Run series) {
         return switch (series.kind()) {
             case WRITER -> series.principal().isEmpty() ? ofWriter(table, series.name()) : null;
             case SPARK -> ofQuery(table, series.name());
