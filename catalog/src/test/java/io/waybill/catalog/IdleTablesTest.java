@@ -1,5 +1,9 @@
 package io.waybill.catalog;
 
+import io.waybill.ledger.ForwardingLedger;
+import io.waybill.ledger.Verdict;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
@@ -41,6 +45,26 @@ class IdleTablesTest {
 
         assertThat(changedTables()).containsExactly("t7");
         assertThat(commands.size()).isEqualTo(3);
+    }
+
+    @Test
+    void aJanitorThatOvertakesASlowCommitLeavesItsTableListed() {
+        create(1);
+        AtomicBoolean isFirst = new AtomicBoolean(true);
+        catalog.owner = catalog.newNode(new ForwardingLedger(catalog.ledger) {
+            @Override
+            public CompletableFuture<Verdict> propose(Command command) {
+                if (command.claim() != null && isFirst.getAndSet(false)) {
+                    sweep(() -> {});
+                    assertThat(changedTables()).isEmpty();
+                }
+                return super.propose(command);
+            }
+        });
+
+        catalog.append("t0");
+
+        assertThat(changedTables()).containsExactly("t0");
     }
 
     @Test

@@ -8,9 +8,11 @@ import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.stream.IntStream;
 
-/** Commands with the rows and sizes of the catalog's appends, for benchmarks: about 1.4 KB, and always applied. */
+/** Commands with the rows and sizes of the catalog's appends, for benchmarks: about 1.2 KB, and always applied. */
 public final class Commits {
     public static final int TABLES = 30_000;
+
+    private static final int VERSIONS_A_PAGE = 16;
 
     private final SplittableRandom random = new SplittableRandom();
     private final List<byte[]> snapshots =
@@ -20,6 +22,7 @@ public final class Commits {
         List<Edit> edits = new ArrayList<>();
         for (int table = 0; table < TABLES; table++) {
             edits.add(new Edit.Put(name(table), new byte[5]));
+            edits.add(new Edit.Put(changed(table), name(table)));
             edits.add(new Edit.Put(row(table, 'h').pack(), new byte[0]));
         }
         return new Command(null, List.of(), edits);
@@ -41,20 +44,26 @@ public final class Commits {
         byte[] snapshot = snapshots.get(random.nextInt(snapshots.size()));
         byte[] head = row(table, 'h').pack();
         UUID key = new UUID((nowMillis - random.nextInt(50)) << 16 | 0x7000, Long.MIN_VALUE | id() >>> 1);
+        List<Edit> edits = new ArrayList<>(List.of(
+                new Edit.Put(head, value(478)),
+                new Edit.Put(row(table, 'i').fixed(id()).pack(), value(40)),
+                new Edit.Put(row(table, 's').fixed(nowMillis).pack(), snapshot),
+                new Edit.Note(row(table, 'f').fixed(id()).pack(), value(10))));
+        if (random.nextInt(VERSIONS_A_PAGE) == 0) {
+            edits.add(new Edit.Put(row(table, 'l').fixed(nowMillis).pack(), value(260)));
+            edits.add(new Edit.Put(row(table, 'm').fixed(nowMillis).pack(), value(390)));
+        }
         return new Command(
                 claim(key, random),
                 List.of(
                         new Condition.StartsWith(name(table), new byte[5]),
+                        new Condition.StartsWith(changed(table), name(table)),
                         new Condition.StartsWith(head, new byte[0])),
-                List.of(
-                        new Edit.Put(new Packer().tag('d').number(table).pack(), name(table)),
-                        new Edit.Put(head, value(128)),
-                        new Edit.Put(row(table, 'i').fixed(id()).pack(), value(30)),
-                        new Edit.Put(row(table, 'l').fixed(nowMillis).pack(), value(71)),
-                        new Edit.Put(row(table, 'm').fixed(nowMillis).pack(), value(205)),
-                        new Edit.Put(row(table, 'r').text("main").pack(), value(50)),
-                        new Edit.Put(row(table, 's').fixed(nowMillis).pack(), snapshot),
-                        new Edit.Note(row(table, 'f').fixed(id()).pack(), value(10))));
+                edits);
+    }
+
+    private static byte[] changed(int table) {
+        return new Packer().tag('d').number(table).pack();
     }
 
     public static Packer row(int table, int kind) {
@@ -70,6 +79,7 @@ public final class Commits {
             "total-position-deletes":"0","total-equality-deletes":"0","iceberg-version":"Apache Iceberg 1.12.0"},\
             "manifest-list":"s3://warehouse/freight/shipments-3fbc6029d6e84b7998f2f02ee9e965f6/t%4$d/metadata/\
             snap-%1$d-1-%5$s.avro","schema-id":0}""".formatted(id(), id(), 1_800_000_000_000L + n, n, UUID.randomUUID())
+                .replaceAll("\"[a-z-]+\"", "__") // as names are abbreviated
                 .getBytes(UTF_8);
     }
 

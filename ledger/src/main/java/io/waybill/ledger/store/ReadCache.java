@@ -1,5 +1,6 @@
 package io.waybill.ledger.store;
 
+import io.waybill.ledger.KeyTag;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -18,6 +19,7 @@ final class ReadCache {
     /** A commit reads the tiny rows that the one before it wrote, so those are kept without having been read. */
     private static final int TINY_VALUE_BYTES = 64;
 
+    private final RowCache tables = new RowCache(Tuning.TABLE_CACHE_BYTES);
     private final RowCache rows = new RowCache(Tuning.ROW_CACHE_BYTES);
     private final RowCache notes = new RowCache(Tuning.NOTE_CACHE_BYTES);
     private final SparseRows sparse = new SparseRows(Tuning.SPARSE_ROWS_BYTES);
@@ -25,7 +27,7 @@ final class ReadCache {
 
     byte @Nullable [] get(Space space, byte[] key, View stored) {
         if (space == Space.ROWS) {
-            return sparse.isAbsent(key) ? null : rows.get(key, _ -> readRow(key, stored));
+            return sparse.isAbsent(key) ? null : cacheOf(key).get(key, _ -> readRow(key, stored));
         }
         PeriodFilters filter = filters.get(space);
         if (filter != null && filter.isAbsent(key)) {
@@ -52,9 +54,10 @@ final class ReadCache {
     void update(List<Change> changes, View stored) {
         for (Change change : changes) {
             if (change.end != null) {
+                tables.clear();
                 rows.clear();
             } else if (change.space == Space.ROWS) {
-                rows.update(change, change.value != null && change.value.length <= TINY_VALUE_BYTES);
+                cacheOf(change.key).update(change, change.value != null && change.value.length <= TINY_VALUE_BYTES);
             } else if (change.space == Space.NOTES) {
                 notes.update(change, false);
             }
@@ -81,6 +84,10 @@ final class ReadCache {
         if (filter != null) {
             filter.forgetBefore(before);
         }
+    }
+
+    private RowCache cacheOf(byte[] key) {
+        return key.length > 0 && key[0] == KeyTag.TABLE.value() ? tables : rows;
     }
 
     private byte @Nullable [] readRow(byte[] key, View stored) {

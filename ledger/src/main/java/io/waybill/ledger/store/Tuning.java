@@ -21,8 +21,11 @@ final class Tuning {
     private static final long MIB = 1 << 20;
     private static final long SHARE = HeapShare.ROWS.bytes();
 
-    /** Each commit adds its head to this cache, and the next reads it on every node. With the three below, it takes under the ledger's share of the heap. */
-    static final long ROW_CACHE_BYTES = Math.min(224 * MIB, SHARE * 8 / 37);
+    /** Each commit adds its head to this cache, and the next reads it on every node. With the four below, it takes under the ledger's share of the heap. */
+    static final long TABLE_CACHE_BYTES = Math.min(176 * MIB, SHARE * 4 / 23);
+
+    /** For names and the like, which every commit requires and the heads would push out. */
+    static final long ROW_CACHE_BYTES = Math.min(48 * MIB, SHARE / 24);
 
     /** Few notes are read twice, and filters answer for those that are absent. */
     static final long NOTE_CACHE_BYTES = Math.min(32 * MIB, SHARE / 32);

@@ -21,22 +21,22 @@ class MarkedRoundsTest {
     Path root;
 
     @Test
-    void aBusyLeaderAppendsUnderAHundredRoundsASecond() {
+    void aBusyLeaderAppendsUnderEightyRoundsASecond() {
         try (TestCluster cluster = new TestCluster(root, 3).startAll()) {
             cluster.marks.beforeWrite = _ -> Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(40));
-            RaftLedger leader = cluster.node(cluster.leader());
 
             // The leader learns only by degrees how slow storage is.
-            await().until(() -> roundsASecond(leader) < 100);
+            await().until(() -> roundsASecond(cluster) < 80);
         }
     }
 
-    private static double roundsASecond(RaftLedger leader) {
+    private static double roundsASecond(TestCluster cluster) {
+        RaftLedger leader = cluster.node(cluster.leader());
         long before = leader.status().commitIndex();
         Stopwatch watch = Stopwatch.createStarted();
         List<CompletableFuture<?>> verdicts = new ArrayList<>();
         for (int i = 0; i < 1000; i++) {
-            verdicts.add(leader.propose(insert(UUID.randomUUID().toString(), bytes(""))));
+            verdicts.add(cluster.node("n" + (1 + i % 3)).propose(insert(UUID.randomUUID().toString(), bytes(""))));
             Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(1));
         }
         verdicts.forEach(CompletableFuture::join);

@@ -46,6 +46,7 @@ class HistoryListTest {
             assertHolds(
                     list.named(Set.of(some)),
                     model.stream().filter(it -> it.ordinal() == some).toList());
+            assertThat(list.surelyLacks(some)).isEqualTo(model.stream().noneMatch(it -> it.snapshotId() == some));
         }
     }
 
