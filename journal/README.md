@@ -20,6 +20,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [Nodes that forget](disk-guard.md)
 - [Committing without marks](commit-without-marks.md)
 - [A model of committing without marks](commit-rule-model.md)
+- [Overlapping a commit's marks with its files](overlapping-marks.md)
 - [Marks in a versioned bucket](marks-in-a-versioned-bucket.md)
 - [Damage that spreads](damage.md)
 - [A node that copies checkpoints for ever](copying-for-ever.md)
@@ -177,6 +178,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [Two ceilings, and what 40,000 commits a second would need](ceilings.md)
 - [What a commit costs in the catalog](commit-cost.md)
 - [Keeping each table ready on its owner](resident-record.md)
+- [A commit in three rows](three-rows.md)
 - [A mark for each round](a-mark-for-each-round.md)
 - [Where a commit's CPU goes](where-the-cpu-goes.md)
 - [What the fixes for wrong answers cost](cost-of-the-fixes.md)

@@ -1,20 +1,20 @@
 package io.waybill.catalog;
 
-import io.waybill.ledger.ForwardingLedger;
-import io.waybill.ledger.Verdict;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
 import io.waybill.catalog.owner.Changed;
 import io.waybill.ledger.Command;
+import io.waybill.ledger.ForwardingLedger;
 import io.waybill.ledger.Ledger;
+import io.waybill.ledger.Verdict;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 

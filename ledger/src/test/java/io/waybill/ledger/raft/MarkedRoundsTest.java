@@ -36,7 +36,8 @@ class MarkedRoundsTest {
         Stopwatch watch = Stopwatch.createStarted();
         List<CompletableFuture<?>> verdicts = new ArrayList<>();
         for (int i = 0; i < 1000; i++) {
-            verdicts.add(cluster.node("n" + (1 + i % 3)).propose(insert(UUID.randomUUID().toString(), bytes(""))));
+            verdicts.add(cluster.node("n" + (1 + i % 3))
+                    .propose(insert(UUID.randomUUID().toString(), bytes(""))));
             Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(1));
         }
         verdicts.forEach(CompletableFuture::join);
