@@ -150,21 +150,23 @@ public final class LeanS3FileIO extends WholeFileIO implements AsyncFileIO {
         });
     }
 
+    /**
+     * A wrong key gives 403 too, and a missing bucket or a gateway without its storage gives 404. Only a GET says what is
+     * missing or refused.
+     */
     private CompletableFuture<OptionalLong> measure(S3Location file) {
         return client().head(file)
                 .handle((response, failure) -> {
-                    if (response != null && response.status() != 404 && response.length() >= 0) {
-                        return CompletableFuture.completedFuture(OptionalLong.of(response.length()));
-                    } else if (failure != null && !(failure instanceof AccessDeniedException)) {
-                        return CompletableFuture.<OptionalLong>failedFuture(failure);
+                    if (failure != null && !(failure instanceof AccessDeniedException)) {
+                        throw new CompletionException(failure);
                     }
-                    // A wrong key gives 403 too, and a missing bucket or a gateway without its storage gives 404. Only
-                    // a GET says what is missing or refused.
-                    return start(file, 1)
-                            .thenApply(
-                                    part -> part == null ? OptionalLong.empty() : OptionalLong.of(part.fileLength()));
+                    return response == null || response.status() == 404 ? -1 : response.length();
                 })
-                .thenCompose(size -> size);
+                .thenCompose(length -> length >= 0
+                        ? CompletableFuture.completedFuture(OptionalLong.of(length))
+                        : start(file, 1)
+                                .thenApply(part ->
+                                        part == null ? OptionalLong.empty() : OptionalLong.of(part.fileLength())));
     }
 
     private void noteVersion(String location, Response stored) {
