@@ -35,6 +35,9 @@ final class Ranking {
         List<String> due = new ArrayList<>();
         for (JsonNode warehouse :
                 get(sender, Call.get("v1/admin/warehouses", null)).required("warehouses")) {
+            if (!warehouse.path("held").asBoolean(true)) {
+                continue;
+            }
             Call first = Call.get(pathOf(DUE, namespace, 1) + 0, null)
                     .with(Map.of(Headers.PREFIX, warehouse.required("prefix").asText()));
             // One that cannot be ranked must not hide the others. Whoever opens it learns why.

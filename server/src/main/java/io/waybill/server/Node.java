@@ -272,8 +272,7 @@ public final class Node implements AutoCloseable {
         Service routed = metrics.atEntry(router::route);
         all.addAll(cluster.routes());
         all.addAll(access.routes());
-        all.addAll(
-                new WarehouseApi(warehouseEditor, config.catalog().warehouses().getFirst()).routes());
+        all.addAll(new WarehouseApi(warehouseEditor).routes());
         all.add(Route.of(
                 "GET /v1/events",
                 Route.Access.READER,

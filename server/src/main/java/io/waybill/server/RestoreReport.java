@@ -3,6 +3,7 @@ package io.waybill.server;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.waybill.catalog.health.HealthScan;
 import io.waybill.catalog.names.ChangedTables;
+import io.waybill.catalog.warehouses.WarehouseRows;
 import io.waybill.ledger.Command;
 import io.waybill.ledger.Rows;
 import io.waybill.ledger.raft.archive.Restore;
@@ -38,13 +39,18 @@ public final class RestoreReport implements Restore.Observer {
         tables = changed.inAll(rows, timeMillis);
     }
 
-    /** Warns of the tables that a node, just restored from any source, will refuse for their location. */
+    /** Warns of the tables and warehouses that a node, just restored from any source, will refuse for their location. */
     public static void warnOfTablesOutside(NodeConfig config, Consumer<String> lines) {
         List<String> warehouses = config.catalog().warehouses();
         List<TableIdentifier> outside;
+        WarehouseSites sites = new WarehouseSites(config, false);
         try (DataDirectory directory = DataDirectory.open(config.dataDirectory(), config.self());
                 Store store = Store.open(directory.store())) {
             outside = HealthScan.outside(store.rows(), warehouses);
+            WarehouseRows.all(store.rows()).stream()
+                    .filter(row -> !row.isDropped() && !sites.holds(row))
+                    .limit(MOST_NAMED)
+                    .forEach(row -> lines.accept("Warning: the warehouse " + WarehouseSites.notHeld(row) + "."));
         }
         if (!outside.isEmpty()) {
             lines.accept("Warning: tables that lie outside the warehouse %s, and will be refused: %d"

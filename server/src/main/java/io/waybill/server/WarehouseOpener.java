@@ -1,5 +1,7 @@
 package io.waybill.server;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.collect.Maps;
 import io.waybill.catalog.Catalog;
 import io.waybill.catalog.Reply;
@@ -62,6 +64,7 @@ record WarehouseOpener(
 
     /** One after the first. */
     OpenWarehouse open(WarehouseRow row, Catalog first, Function<Request, Reply> toOwner, Runnable giveWay) {
+        checkArgument(new WarehouseSites(node, security.authenticates()).holds(row), WarehouseSites.notHeld(row));
         Map<String, String> settings = Maps.transformEntries(row.settings(), secrets::inTheClear);
         NodeConfig config =
                 WarehouseSettings.apply(node, security.authenticates(), row.location(), Map.copyOf(settings));

@@ -6,6 +6,7 @@ import com.google.common.base.CharMatcher;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Streams;
 import com.google.common.io.MoreFiles;
+import io.waybill.catalog.names.Homes;
 import io.waybill.catalog.warehouses.WarehouseRow;
 import io.waybill.protocol.FileNames;
 import io.waybill.server.credentials.Mechanism;
@@ -71,6 +72,24 @@ public record WarehouseSites(NodeConfig node, boolean authenticates) {
         String name = FileNames.identity(location);
         name = name.startsWith("/") ? Links.realPathOf(Path.of(name)).toString() : name;
         return CharMatcher.is('/').trimTrailingFrom(name) + "/";
+    }
+
+    /** The home of the warehouses that this node creates or adopts. */
+    public String home() {
+        return node.catalog().warehouses().getFirst();
+    }
+
+    /**
+     * Whether this node may serve a warehouse. A cluster that was restored without the warehouse's home has claimed no epoch there,
+     * so the one that it was copied from may still commit to the warehouse, and delete its files.
+     */
+    public boolean holds(WarehouseRow row) {
+        return node.catalog().warehouses().stream().map(Homes::canonical).anyMatch(Homes.canonical(row.home())::equals);
+    }
+
+    static String notHeld(WarehouseRow row) {
+        return "'%s' is held by the cluster that has %s in its setting 'warehouse'. If that is stopped for good, run `waybill warehouse alter %1$s --adopt`"
+                .formatted(row.name(), row.home());
     }
 
     /** Refuses a name that means the first warehouse, and a location that overlaps that one or the node's other files. */

@@ -11,11 +11,18 @@ import java.util.TreeMap;
  * What the ledger holds of a warehouse after the first.
  *
  * @param seal the name of a file below the location's {@code _waybill}, by which storage is known to be this warehouse's
+ * @param home a location of the first warehouse, whose epochs say which cluster holds this one too
  * @param settings named as a node's are. The value of a secret is encrypted
  * @param droppedAtMillis 0 unless it has been dropped
  */
 public record WarehouseRow(
-        WarehouseId id, String name, String location, String seal, Map<String, String> settings, long droppedAtMillis) {
+        WarehouseId id,
+        String name,
+        String location,
+        String seal,
+        String home,
+        Map<String, String> settings,
+        long droppedAtMillis) {
     /** What the first warehouse is called. */
     public static final String FIRST = "default";
 
@@ -28,16 +35,20 @@ public record WarehouseRow(
     }
 
     public WarehouseRow with(Map<String, String> other) {
-        return new WarehouseRow(id, name, location, seal, other, droppedAtMillis);
+        return new WarehouseRow(id, name, location, seal, home, other, droppedAtMillis);
+    }
+
+    public WarehouseRow withHome(String other) {
+        return new WarehouseRow(id, name, location, seal, other, settings, droppedAtMillis);
     }
 
     WarehouseRow droppedAt(long millis) {
-        return new WarehouseRow(id, name, location, seal, settings, millis);
+        return new WarehouseRow(id, name, location, seal, home, settings, millis);
     }
 
     byte[] pack() {
         Packer out = new Packer().number(droppedAtMillis).fixed(id.value());
-        out.text(name).text(location).text(seal).number(settings.size());
+        out.text(name).text(location).text(seal).text(home).number(settings.size());
         settings.forEach((key, value) -> out.text(key).text(value));
         return out.pack();
     }
@@ -49,10 +60,11 @@ public record WarehouseRow(
         String name = in.text();
         String location = in.text();
         String seal = in.text();
+        String home = in.text();
         Map<String, String> settings = new TreeMap<>();
         for (int left = in.count(); left > 0; left--) {
             settings.put(in.text(), in.text());
         }
-        return new WarehouseRow(id, name, location, seal, settings, droppedAtMillis);
+        return new WarehouseRow(id, name, location, seal, home, settings, droppedAtMillis);
     }
 }

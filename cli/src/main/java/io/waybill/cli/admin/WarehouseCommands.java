@@ -67,7 +67,7 @@ public final class WarehouseCommands {
 
     @Command(description = "List the warehouses in which you have a grant. With --json, also the settings of yours.")
     void list(@Mixin Remote remote) {
-        remote.table(remote.client().get(WAREHOUSES).path("warehouses"), "name", "location", "prefix");
+        remote.table(remote.client().get(WAREHOUSES).path("warehouses"), "name", "location", "prefix", "held");
     }
 
     @Command(description = "Create a warehouse. Without settings it uses the nodes' own store and identity.")
@@ -93,10 +93,17 @@ public final class WarehouseCommands {
             @Parameters(paramLabel = "NAME") String name,
             @Mixin Settings settings,
             @Option(names = "--unset", paramLabel = "KEY", description = "A setting to remove.") @Nullable
-                    List<String> unset) {
+                    List<String> unset,
+            @Option(
+                            names = "--adopt",
+                            description =
+                                    "Hold it under this cluster's first location. Stop any cluster that holds it under another first.")
+                    boolean adopts) {
         List<String> removals = unset == null ? List.of() : unset;
         remote.patientClient()
-                .post(WAREHOUSES + Names.segment(name), Map.of("updates", settings.all(), "removals", removals));
+                .post(
+                        WAREHOUSES + Names.segment(name),
+                        Map.of("updates", settings.all(), "removals", removals, "adopt", adopts));
         remote.done("Altered the warehouse " + name + ".");
     }
 

@@ -8,6 +8,7 @@ import io.waybill.cli.ClusterPlan;
 import io.waybill.cli.LocalCluster;
 import io.waybill.cli.LocalService;
 import io.waybill.cli.NodeClient;
+import io.waybill.harness.operations.Operator;
 import io.waybill.server.RestoreReport;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -76,6 +77,44 @@ class WarehouseRestoreTest {
         assertThat(report.toJson().get("tables").toString()).isEqualTo("[\"sales/db.t\"]");
         assertThat(rest().keyed(key).post(path, append).replayed()).isTrue();
         assertTakesACommit(2);
+    }
+
+    @Test
+    void aClusterThatIsRestoredBesideItsHomeLeavesItAloneUntilItIsAdopted() throws IOException {
+        String backup = cluster.admin()
+                .post("/v1/admin/backups", Map.of("name", "copy"))
+                .get("directory")
+                .asText();
+        String prefix = cluster.admin()
+                .get("/v1/config?warehouse=sales")
+                .at("/overrides/prefix")
+                .asText();
+        cluster.nodes().forEach(LocalService::wipe);
+        cluster.stop();
+        cluster = plan().config("warehouse", "s3://staging")
+                .config("archive.location", "off")
+                .build();
+        cluster.blob().start().awaitReady();
+
+        Operator.Result restore =
+                Operator.waybill("backup", "restore", backup, "--config", dir.resolve("n1.properties"));
+        cluster.start().admin().post("/v1/admin/takeover", Map.of());
+
+        assertThat(restore.output() + restore.err()).contains("'sales' is held by the cluster that has s3://warehouse");
+        assertThat(cluster.admin()
+                        .get("/v1/admin/warehouses")
+                        .at("/warehouses/1/held")
+                        .toString())
+                .isEqualTo("false");
+        Rest.Answer purge = rest().send("DELETE", "/v1/" + prefix + "/namespaces/db/tables/t?purgeRequested=true", "");
+        assertThat(purge.status() + purge.text()).startsWith("503").contains("--adopt");
+        assertThat(rest().post("/v1/admin/warehouses/sales", "{\"adopt\": true}")
+                        .status())
+                .isEqualTo(403);
+
+        cluster.admin().post("/v1/admin/warehouses/sales", Map.of("adopt", true));
+
+        assertTakesACommit(1);
     }
 
     @Test

@@ -113,7 +113,9 @@ public final class OpenWarehouses implements AutoCloseable {
         version = latest;
         others.forEach((id, entry) -> {
             WarehouseRow row = WarehouseRows.find(ledger.rows(), id);
-            if (row == null || !row.settings().equals(entry.row.settings())) {
+            if (row == null
+                    || !row.settings().equals(entry.row.settings())
+                    || !row.home().equals(entry.row.home())) {
                 others.remove(id);
                 CompletableFuture.delayedExecutor(TIME_TO_FINISH.toMillis(), TimeUnit.MILLISECONDS, Threads.VIRTUAL)
                         .execute(entry.warehouse::close);

@@ -24,7 +24,7 @@ import org.apache.iceberg.util.JsonUtil;
 import org.jspecify.annotations.Nullable;
 
 /** The endpoints by which admins manage warehouses, and anybody finds those in which it has a grant. No reply shows a secret. */
-public record WarehouseApi(WarehouseEditor editor, String firstLocation) {
+public record WarehouseApi(WarehouseEditor editor) {
     private static final String ALL = "/v1/admin/warehouses";
     private static final String HIDDEN = "(secret)";
 
@@ -40,7 +40,8 @@ public record WarehouseApi(WarehouseEditor editor, String firstLocation) {
         Parallel.await(editor.ledger().sync());
         List<WarehouseRow> others = editor.ledger().read(WarehouseRows::all);
         WarehouseAccess rules = editor.access().toWarehouses();
-        WarehouseRow first = new WarehouseRow(WarehouseId.FIRST, WarehouseRow.FIRST, firstLocation, "", Map.of(), 0);
+        String home = editor.sites().home();
+        WarehouseRow first = new WarehouseRow(WarehouseId.FIRST, WarehouseRow.FIRST, home, "", home, Map.of(), 0);
         ObjectNode reply = JsonUtil.mapper().createObjectNode();
         ArrayNode list = reply.putArray("warehouses");
         Stream.concat(Stream.of(first), others.stream().sorted(comparing(WarehouseRow::name)))
@@ -58,9 +59,11 @@ public record WarehouseApi(WarehouseEditor editor, String firstLocation) {
 
     private JsonNode alter(Call call) {
         editor.requireAdmin(call.principal(), call.variable("name"));
-        JsonNode body = bodyOf(call, "updates", "removals");
+        JsonNode body = bodyOf(call, "updates", "removals", "adopt");
+        boolean adopts = body.has("adopt") && JsonUtil.getBool("adopt", body);
         List<String> removals = body.has("removals") ? JsonUtil.getStringList("removals", body) : List.of();
-        return describe(editor.alter(call.principal(), call.variable("name"), texts(body, "updates"), removals), true);
+        return describe(
+                editor.alter(call.principal(), call.variable("name"), texts(body, "updates"), removals, adopts), true);
     }
 
     private @Nullable JsonNode drop(Call call) {
@@ -93,12 +96,13 @@ public record WarehouseApi(WarehouseEditor editor, String firstLocation) {
         return texts;
     }
 
-    private static JsonNode describe(WarehouseRow row, boolean withSettings) {
+    private JsonNode describe(WarehouseRow row, boolean withSettings) {
         ObjectNode json = JsonUtil.mapper()
                 .createObjectNode()
                 .put("name", row.name())
                 .put("prefix", row.id().prefix())
-                .put("location", row.location());
+                .put("location", row.location())
+                .put("held", editor.sites().holds(row));
         if (withSettings) {
             ObjectNode settings = json.putObject("settings");
             row.settings()

@@ -59,12 +59,15 @@ public record WarehouseEditor(
         if (!FormatLevel.inForce(ledger.rows()).hasWarehouses()) {
             throw new Rejection(Problem.UNPROCESSABLE, "Upgrade every member before you create a warehouse");
         }
-        Set<String> seals =
-                requireFree(name, location).stream().map(WarehouseRow::seal).collect(toSet());
+        Set<String> seals = requireFree(name, location).stream()
+                .filter(sites::holds)
+                .map(WarehouseRow::seal)
+                .collect(toSet());
         WarehouseId id = new WarehouseId(RANDOM.nextLong() | 1);
         // A try that fails may leave its seal too.
         String ours = WarehouseSites.SEALS + ledger.cluster() + "-";
-        WarehouseRow row = new WarehouseRow(id, name, location, ours + id.prefix(), encrypted(settings), 0);
+        WarehouseRow row =
+                new WarehouseRow(id, name, location, ours + id.prefix(), sites.home(), encrypted(settings), 0);
         sites.seal(row, settings, file -> file.startsWith(ours) || seals.contains(file));
         change((transaction, rules) -> {
             rules.requireAdmin(WarehouseId.FIRST, author, transaction);
@@ -85,8 +88,13 @@ public record WarehouseEditor(
         rules.requireAdmin(row == null ? WarehouseId.FIRST : row.id(), author, new Transaction(ledger.rows()));
     }
 
-    /** Returns once the nodes that serve go by the new settings. */
-    WarehouseRow alter(Principal author, String name, Map<String, String> updates, List<String> removals) {
+    /**
+     * Returns once the nodes that serve go by the new settings.
+     *
+     * @param adopts whether this cluster's first location becomes the warehouse's home
+     */
+    WarehouseRow alter(
+            Principal author, String name, Map<String, String> updates, List<String> removals, boolean adopts) {
         checkArgument(removals.stream().noneMatch(updates::containsKey), "A setting cannot be both set and removed");
         requireChangeable();
         WarehouseId id = find(name).id();
@@ -97,14 +105,14 @@ public record WarehouseEditor(
                     Maps.filterKeys(row.settings(), key -> !updates.containsKey(key) && !removals.contains(key)),
                     secrets::inTheClear));
             settings.putAll(updates);
-            boolean isOwnAffair = WarehouseSettings.onlyReplacesKeys(row.settings(), settings);
+            boolean isOwnAffair = !adopts && WarehouseSettings.onlyReplacesKeys(row.settings(), settings);
             if (!isOwnAffair && !rules.isAdmin(WarehouseId.FIRST, author)) {
                 throw new Rejection(
                         Problem.FORBIDDEN,
                         "A warehouse's admin may replace the keys that it has. Its other settings need an admin of the cluster");
             }
             rules.requireAdmin(isOwnAffair ? id : WarehouseId.FIRST, author, transaction);
-            WarehouseRow altered = row.with(encrypted(settings));
+            WarehouseRow altered = row.with(encrypted(settings)).withHome(adopts ? sites.home() : row.home());
             sites.requireSealed(row, settings);
             WarehouseRows.put(transaction, altered);
             return true;
