@@ -51,7 +51,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [Building a version without waiting under its lock](building-without-waiting.md)
 - [Fewer waits for storage](waiting-for-storage.md)
 - [Guessing a standard commit's manifests](guessed-manifests.md)
-- [Bounding merged manifests by entries, and why it was not done](manifest-size.md)
+- [Bounding manifests by entries, and the census of a table at rest](manifest-size.md)
 - [Lending tables to transactions](loans.md)
 - [Validated commits](validated-commits.md)
 
@@ -63,6 +63,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [Turns that help](turns-that-help.md)
 - [Turns beside appends](turns-beside-appends.md)
 - [Turns for those who return](turns-for-those-who-return.md)
+- [The streaming profile](streaming-profile.md)
 - [Strict, turns, rebase and both, on the same traffic](hot-table-measurements.md)
 
 ## History and deleting files
