@@ -40,6 +40,9 @@ final class Lines {
     /** A writer leaves a line which has had no turn for so long. */
     static final Duration PATIENCE = Duration.ofSeconds(4);
 
+    /** How long an append waits for a writer that validates. See journal/streaming-profile.md. */
+    private static final Duration LONGEST_HOLD = Duration.ofSeconds(1);
+
     private static final CompletableFuture<Void> NOW = CompletableFuture.completedFuture(null);
 
     private final Platform platform;
@@ -105,19 +108,17 @@ final class Lines {
 
     private static final class Turn {
         Wish wish;
-        /** The holder and those who share its turn, until each has committed. */
-        final List<Writer> awaited = new ArrayList<>(1);
-
         final CompletableFuture<Boolean> granted = new CompletableFuture<>();
         CompletableFuture<Void> timer = NOW;
         int timersStopped;
         long since;
         long startNanos;
+        long endNanos;
+        boolean costsIfLapsed;
 
         Turn(Wish wish) {
             this.wish = wish;
             this.since = wish.since;
-            awaited.add(wish.holder);
         }
 
         void stopTimer() {
@@ -149,9 +150,19 @@ final class Lines {
         advance(table, line);
     }
 
-    /** Completes with true when the turn starts, or with false if it cannot in time. The caller may do that, to leave. */
+    /** Completes with true when the turn starts, or with false if it cannot in time or shares another's. The caller may do that, to leave. */
     synchronized CompletableFuture<Boolean> take(TableIdentifier table, Wish wish, Duration longestWait) {
         Line line = lineOf(table);
+        Turn current = line.current;
+        if (current != null
+                && current.wish.holder.sharesTurns()
+                && wish.holder.sharesTurns()
+                && line.heldCommits.isEmpty()
+                && line.waiting.isEmpty()) {
+            // Nobody waits for its end.
+            lapseAfter(current.wish.length, table, line, current);
+            return CompletableFuture.completedFuture(false);
+        }
         Turn turn = new Turn(wish);
         line.waiting.add(turn);
         advance(table, line);
@@ -202,22 +213,20 @@ final class Lines {
         return line != null && line.current != null && line.current.wish.holder.covers(writer);
     }
 
-    /** Ends the client's turn, if it has it, once all who share it are done. */
+    /** Ends the client's turn, if it has it. A short shared one runs its course, since nothing tells who else is using it. */
     synchronized void end(TableIdentifier table, Writer writer) {
         Line line = lines.get(table);
-        if (line != null
-                && line.current != null
-                && line.current.awaited.removeIf(it -> it.covers(writer))
-                && line.current.awaited.isEmpty()) {
-            TurnKind kind = line.current.wish.kind;
-            Duration took = Duration.ofNanos(platform.nanoTime() - line.current.startNanos);
-            if (!kind.isLong()) {
-                typicalTurnNanos += (took.toNanos() - typicalTurnNanos) / 8;
+        Turn turn = line == null ? null : line.current;
+        if (line == null || turn == null) {
+            return;
+        }
+        if (turn.wish.holder.sharesTurns() && turn.wish.kind != TurnKind.LONG) {
+            turn.costsIfLapsed &= !writer.sharesTurns();
+        } else if (turn.wish.holder.covers(writer)) {
+            if (turn.wish.kind != TurnKind.LONG) {
+                typicalTurnNanos += (platform.nanoTime() - turn.startNanos - typicalTurnNanos) / 8;
             }
-            if (kind.costsWhenUsed(took, line.heldAppends())) {
-                addDebt(new Account(table, kind), took);
-            }
-            line.current.stopTimer();
+            turn.stopTimer();
             reopen(table, line);
         }
     }
@@ -247,9 +256,25 @@ final class Lines {
     private void start(TableIdentifier table, Line line, Turn turn, boolean usable) {
         line.current = turn;
         turn.startNanos = platform.nanoTime();
-        startTimer(turn, turn.wish.length, () -> {
+        turn.costsIfLapsed = usable;
+        lapseAfter(turn.wish.length, table, line, turn);
+        limitHold(table, line, turn);
+    }
+
+    /** A writer that validates may find a conflict and leave without a word, and then looks like one that is still at work. */
+    private void limitHold(TableIdentifier table, Line line, Turn turn) {
+        if (turn.wish.holder.revalidates()
+                && turn.endNanos - platform.nanoTime() > LONGEST_HOLD.toNanos()
+                && line.heldAppends() > 0) {
+            lapseAfter(LONGEST_HOLD, table, line, turn);
+        }
+    }
+
+    private void lapseAfter(Duration time, TableIdentifier table, Line line, Turn turn) {
+        turn.endNanos = platform.nanoTime() + time.toNanos();
+        startTimer(turn, time, () -> {
             // Of the strict commits that waited only one could have landed, and it does so now.
-            if (usable && line.heldAppends() > 0) {
+            if (turn.costsIfLapsed && line.heldAppends() > 0) {
                 addLapse(table, turn.wish.kind, turn.wish.length);
             }
             reopen(table, line);
@@ -293,9 +318,7 @@ final class Lines {
                 if (other.wish.holder.sharesTurns()) {
                     line.waiting.remove(other);
                     other.stopTimer();
-                    if (other.granted.complete(false)) {
-                        turn.awaited.add(other.wish.holder);
-                    }
+                    other.granted.complete(false);
                 }
             }
         }
@@ -341,6 +364,9 @@ final class Lines {
             Line line = lines.get(table);
             if (line != null && entrant.waitsAt(line)) {
                 line.heldCommits.add(entrant);
+                if (line.current != null) {
+                    limitHold(table, line, line.current);
+                }
                 return;
             }
         }
@@ -353,11 +379,8 @@ final class Lines {
     }
 
     private void addLapse(TableIdentifier table, TurnKind kind, Duration stall) {
-        kind.debtors().forEach(debtor -> addDebt(new Account(table, debtor), stall));
-    }
-
-    private void addDebt(Account account, Duration stall) {
-        inDebtUntil.put(account, platform.nanoTime() + debt(account) + account.kind.debtNanos(stall));
+        Account account = new Account(table, kind);
+        inDebtUntil.put(account, platform.nanoTime() + debt(account) + kind.debtNanos(stall));
     }
 
     private long debt(Account account) {

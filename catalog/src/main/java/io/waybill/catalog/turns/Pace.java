@@ -18,6 +18,9 @@ record Pace(Duration need, Standing standing, @Nullable Grant lastTurn) {
     /** The most that is risked on a writer which may never come back. */
     static final Duration LONGEST_SHORT = Duration.ofSeconds(1);
 
+    /** A shared turn must do for the slowest of many. */
+    private static final Duration SHORTEST_SHARED = Duration.ofMillis(500);
+
     /** What its retries have shown. */
     enum Standing {
         /** Nothing, or that no turn would be long enough. A writer whose change has become invalid does not come back. */
@@ -44,19 +47,21 @@ record Pace(Duration need, Standing standing, @Nullable Grant lastTurn) {
             Revalidations.@Nullable Losses losses) {}
 
     /**
-     * What the writer needs and as much again for slow storage, or zero if it would be too late anyway. An appender that
-     * has lost only once has most likely met a rare delete, and just tries again.
+     * What the writer needs and as much again for slow storage, or zero if it would be too late anyway.
      */
     Duration nextTurn(Writer writer, Duration shortest) {
+        if (writer.sharesTurns() && need.compareTo(LONGEST_SHORT) <= 0) {
+            return Comparators.min(Comparators.max(SHORTEST_SHARED, need.multipliedBy(2)), LONGEST_SHORT);
+        }
         Duration risked = standing == Standing.UNPROVEN ? LONGEST_SHORT : LONGEST;
-        return need.compareTo(risked) > 0 || (writer.sharesTurns() && standing == Standing.UNPROVEN)
+        return need.compareTo(risked) > 0
                 ? Duration.ZERO
                 : Comparators.min(Comparators.max(shortest, need.multipliedBy(2)), risked);
     }
 
     TurnKind nextKind(Writer writer) {
-        if (writer.revalidates() && standing != Standing.PROVEN) {
-            return standing == Standing.BEHIND ? TurnKind.BEHIND : TurnKind.UNPROVEN;
+        if (writer.revalidates() && standing == Standing.UNPROVEN) {
+            return TurnKind.UNPROVEN;
         }
         return need.compareTo(LONGEST_SHORT) > 0 ? TurnKind.LONG : TurnKind.SHORT;
     }

@@ -59,6 +59,8 @@ public record Writer(
         boolean sameSender = client.equals(other.client)
                 || client.equals(hostOf(other.client))
                 || other.client.equals(hostOf(client));
-        return sameSender && (!other.landsUnaided() || Objects.equals(snapshotId, other.snapshotId));
+        return sameSender
+                && ((sharesTurns() ? other.sharesTurns() : !other.landsUnaided())
+                        || Objects.equals(snapshotId, other.snapshotId));
     }
 }

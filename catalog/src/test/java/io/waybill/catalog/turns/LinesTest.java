@@ -137,20 +137,42 @@ class LinesTest {
     }
 
     @Test
-    void appendersShareOneTurnWhichLastsUntilAllHaveCommitted() {
+    void appendersShareOneTurnWhichOutlastsTheQuickest() {
         var _ = lines.enter(List.of(A), BLIND);
         List<CompletableFuture<Boolean>> loads =
                 Stream.of(1, 2, 3).map(n -> take(A, insert(n), n)).toList();
 
         lines.leave(A, BLIND);
         CompletableFuture<Void> upsert = lines.enter(List.of(A), BLIND);
-
         assertThat(loads).allMatch(CompletableFuture::isDone);
-        for (int n : List.of(2, 1, 3)) {
-            assertThat(upsert).isNotDone();
-            lines.end(A, insert(n));
-        }
+        lines.end(A, insert(1));
+        assertThat(upsert).isNotDone();
+
+        clock.advance(Duration.ofSeconds(1));
         assertThat(upsert).isDone();
+    }
+
+    @Test
+    void anAppenderJoinsASharedTurnUnlessSomebodyWaitsForItsEnd() {
+        var _ = take(A, insert(1), 1);
+        assertThat(take(A, insert(2), 2)).isDone();
+
+        var _ = lines.enter(List.of(A), BLIND);
+
+        assertThat(take(A, insert(3), 3)).isNotDone();
+    }
+
+    @Test
+    void aSharedTurnThatAnyAppenderHasUsedCostsTheTableNothing() {
+        for (int turn = 0; turn < 10; turn++) {
+            assertThat(take(A, insert(1), 1)).isCompletedWithValue(true);
+            var _ = lines.renew(List.of(A), wish(insert(1), 1), true);
+            var _ = take(A, insert(2), 2);
+            var _ = lines.enter(List.of(A), BLIND);
+            lines.end(A, new Writer(insert(2).client(), 99L, false, false, true, true));
+            clock.advance(Duration.ofSeconds(1));
+            lines.leave(A, BLIND);
+        }
     }
 
     @Test

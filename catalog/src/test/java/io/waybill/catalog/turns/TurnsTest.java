@@ -260,17 +260,6 @@ class TurnsTest {
     }
 
     @Test
-    void anAppenderAtSnapshotIsolationTakesATurnOnlyAfterItsSecondLoss() {
-        List<TableIdentifier> table = tables(1);
-        Writer insert = new Writer("insert", 1L, false, false, true, true);
-        for (int turnsGiven = 0; turnsGiven < 2; turnsGiven++) {
-            commit(table, insert, false);
-            turns.beforeLoad(table.getFirst(), insert.client());
-            assertThat(clock.runningTimers()).isEqualTo(turnsGiven);
-        }
-    }
-
-    @Test
     void aLoserKeepsItsTurnWhenItsTableMoves() {
         List<TableIdentifier> table = tables(1);
         commit(table, false);
