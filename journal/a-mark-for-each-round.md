@@ -33,11 +33,14 @@ The benchmark's marks are in memory, so it understates the deletions, each of wh
 - **The fourth costs 2.5 ms,** and only below about 500 commands a second for each node, since a busier one already paused so long. The last row's 1.4 ms is probably the machine: that change does not touch commands.
 - A voter that freezes while a reader relies on it costs that one read 10 ms. Every 64th question goes to all, so that the quickest are found again.
 
+After these, questions for read indexes were about half of the log's messages. So the longest pause for reads and for a node's commands became a quarter of a write to storage, up to 8 ms, where it was a fifth and 5.
+That is a plain trade: with slow blobs a read waits about 1.5 ms longer, beside the 33 ms that its first manifest then takes. A lone reader and storage of under 12 ms pause as before.
+
 ## Not built
 
 | Option | Why not |
 | --- | --- |
 | Send commands just before the next round, timed by the last append | It would save 900 sleeps and 5 ms. But a parcel that misses by a little waits a whole round, and the pause differs between nodes that are short of CPU |
 | [Append and send on one thread](set-aside/cheap-rounds.md) | At 66 rounds it saves 300 sleeps, and needs a new order of locks inside JRaft |
-| Longer pauses for reads | A plain trade of each load's latency for CPU. A node that is short of CPU [already makes it](batching.md) |
+| A leader's question rides on its answer to a follower's | It saves a sixth of the reads' messages, and needs a second protocol beside that of 0.5.0 |
 | Marks from only a majority | The slower of two writes is much slower than the second of three |

@@ -266,7 +266,7 @@ public final class Decider {
     }
 
     /**
-     * The key under which the ledger records a principal's key. One that was decided under a {@linkplain KeySpace#former
+     * The key under which the ledger records a principal's key. One that was decided under a {@linkplain MaskedKeys#former
      * former key} stays there, and so does one that was {@linkplain OpenedKeys opened} first.
      */
     private UUID stored(UUID key, Principal principal) {
