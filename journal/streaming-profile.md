@@ -33,7 +33,7 @@ To tell a compaction from a delete in two reads, a snapshot's row has one more s
 
 ## The wrong guess: that the rebase rule was enough
 
-With only that rule, `hot-engines.json --defaults` landed 39 of 61 commits a second, and 1,135 gave up. That was one run on a crowded machine. Each compaction or delete gave a 409 to the 20 or so INSERTs in flight. Each of those was owed a turn,
+With only that rule, `hot-engines.json --defaults` landed 39 of 61 commits a second, and 1,135 gave up. That was one run on a crowded machine, with a window that hid nothing. Each compaction or delete gave a 409 to the 20 or so INSERTs in flight. Each of those was owed a turn,
 turns go one at a time, and each turn held up all appends. So more lost than the line could carry.
 
 A turn now holds up only what its writer would not pass. That left the appenders' own turns, which three designs served. The figures are from a model with the real `Turns`, real time and

@@ -296,7 +296,8 @@ public final class Janitor {
     private void tend(Changed changed, Consumer<Command> finished) {
         long tableId = changed.tableId();
         Transaction basis = new Transaction(ledger.rows());
-        boolean expiring = expirer.expire(changed, basis) || pipeline.censuses().keepsReady(tableId);
+        boolean isDueAgain =
+                expirer.expire(changed, basis) || pipeline.censuses().keepsReady(tableId);
         TableState table = pipeline.committed(tableId);
         if (table != null && table.head().filedAtMillis() < ledger.now() - MAX_UNFILED.toMillis()) {
             table = pipeline.filed(tableId);
@@ -304,7 +305,7 @@ public final class Janitor {
         // It is null if another job has erased it meanwhile.
         if (table != null
                 && table.head().file() != null
-                && !expiring
+                && !isDueAgain
                 && !Changed.isRecent(table.head(), ledger.now())
                 && Changed.of(ledger.rows(), tableId) != null) {
             basis.require(table.head().isCurrent(tableId));

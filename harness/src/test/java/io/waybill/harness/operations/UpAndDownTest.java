@@ -178,6 +178,15 @@ class UpAndDownTest {
             Table table = catalog.loadTable(name);
             assertThat(TableUtil.formatVersion(table)).isEqualTo(3);
             assertThat(table.properties()).containsKey("owner").doesNotContainKey("format-version");
+
+            Operator operator =
+                    new Operator(LocalCluster.in(dir).build().node("n1").uri());
+            assertThat(operator.run("properties", "--namespace", "db", "waybill.profile=streaming")
+                            .output())
+                    .containsPattern("waybill.managed +true +profile");
+            assertThat(operator.run("properties", "--table", "db.t").output())
+                    .containsPattern("owner +sales +table")
+                    .containsPattern("waybill.profile +streaming +namespace db");
         }
     }
 
