@@ -67,6 +67,12 @@ final class HeldLease {
         return Turn.NOT_YET;
     }
 
+    /** The sequence number of the erasure that now waits for upkeep, or -1. */
+    long eraseThrough() {
+        Lease lease = table.lease(worker, progress, null);
+        return lease == null ? -1 : lease.eraseThrough();
+    }
+
     synchronized void release(TableUpkeep.@Nullable Run run) {
         isReleased = true;
         table.release(worker, run);

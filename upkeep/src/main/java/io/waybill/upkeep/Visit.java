@@ -292,7 +292,8 @@ final class Visit {
 
     /**
      * Adds the files that have come during a long wait, which would otherwise wait as long again. All outputs of a commit get one
-     * sequence number, so that works only while no equality delete has come too.
+     * sequence number, so that works only while no equality delete has come too. Nor may an erasure have been asked for, which
+     * would take files of that number for clean.
      */
     private void topUp(Table planned) throws IOException, InterruptedException {
         long start = System.nanoTime();
@@ -308,7 +309,8 @@ final class Visit {
             int files = survey.plan().groups().stream().mapToInt(List::size).sum();
             if (survey.newestKeys() <= readSequence
                     && files >= Finding.FILES_THRESHOLD
-                    && files + taken.size() <= resources.filesPerRound) {
+                    && files + taken.size() <= resources.filesPerRound
+                    && lease.eraseThrough() < readSequence) {
                 rewrite(survey, start);
             }
         }

@@ -23,7 +23,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Semaphore;
 import org.apache.iceberg.SnapshotRef;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.util.JsonUtil;
+import org.apache.iceberg.util.LocationUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -97,7 +100,7 @@ public final class ErasureReport {
                         : "The tag or branch " + holders.ref + " is from before the rewrite. Drop it";
             }
             if (oldest == null || oldest.serial() > holders.lastSerial) {
-                boolean isWaiting = hasFilesToDelete(roots, holders.lastSerial);
+                boolean isWaiting = hasFilesToDelete(roots, holders.lastSerial, metadataOf(subject));
                 report.put("stage", "deleting");
                 if (!isWaiting) {
                     String doubt = doubtAtTheEnd(subject, erasure, directories);
@@ -145,21 +148,28 @@ public final class ErasureReport {
                         .orElse(null));
     }
 
-    private boolean hasFilesToDelete(Roots roots, long lastSerial) {
+    private boolean hasFilesToDelete(Roots roots, long lastSerial, String metadata) {
         if (!room.tryAcquire()) {
             throw new Refusal(Problem.OVERLOADED, "The node is already looking at " + AT_ONCE + " erasures");
         }
         try {
-            return roots.removed(0).flatMap(List::stream).anyMatch(row -> mayHoldRows(row, lastSerial));
+            return roots.removed(0).flatMap(List::stream).anyMatch(row -> mayHoldRows(row, lastSerial, metadata));
         } finally {
             room.release();
         }
     }
 
     /** A file that storage would not delete has a row of its own, as do the lists and manifests that a rebase replaced. */
-    private static boolean mayHoldRows(Uncollected row, long lastSerial) {
+    private static boolean mayHoldRows(Uncollected row, long lastSerial, String metadata) {
         return row.snapshot() != null
                 ? row.snapshot().serial() <= lastSerial
-                : !row.file().contains("/metadata/");
+                : !Locations.isUnder(metadata, row.file());
+    }
+
+    private static String metadataOf(Collector.Subject subject) {
+        TableMetadata table = subject.table().definition().metadata();
+        return LocationUtil.stripTrailingSlash(table.property(
+                TableProperties.WRITE_METADATA_LOCATION,
+                LocationUtil.stripTrailingSlash(table.location()) + "/metadata"));
     }
 }

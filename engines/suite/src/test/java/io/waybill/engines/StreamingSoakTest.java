@@ -57,8 +57,8 @@ class StreamingSoakTest {
     private static final Duration BETWEEN_KILLS = Duration.ofSeconds(IS_SOAK ? 200 : 5);
     private static final Duration BETWEEN_SAMPLES = Duration.ofSeconds(IS_SOAK ? 23 : 2);
 
-    /** Storage fills until the first files have expired and had their grace. */
-    private static final Duration FILLING = Duration.ofMinutes(8);
+    /** Storage fills until the first files have expired and had their grace. With a history, only the JVMs warm up. */
+    private static final Duration FILLING = Duration.ofMinutes(HISTORY > 0 ? 2 : 8);
 
     private final Processes processes = new Processes();
     private final Map<String, Queue<Sample>> samples = new ConcurrentHashMap<>();

@@ -244,10 +244,10 @@ class UpkeepTest extends WithUpkeep {
         assertThat(upkeep.get()).contains("110 data files into 3");
     }
 
-    /** With an upsert the new files must wait, since one sequence number for all would hide the old rows from its delete. */
+    /** One sequence number for all would hide the old rows from an upsert's delete, and the deleted rows from an erasure. */
     @ParameterizedTest
-    @CsvSource({"false, 215", "true, 110"})
-    void filesThatComeDuringALongWaitJoinTheRound(boolean upserts, int landing) throws Exception {
+    @CsvSource({"nothing, 215", "upsert, 110", "erasure, 110"})
+    void filesThatComeDuringALongWaitJoinTheRound(String meanwhile, int landing) throws Exception {
         DrawnTable drawn = withSmallFiles("orders", 2);
         AtomicReference<List<String>> rows = new AtomicReference<>();
         AtomicBoolean hasLookedAgain = new AtomicBoolean();
@@ -257,8 +257,11 @@ class UpkeepTest extends WithUpkeep {
             if (asksForTurn && rows.get() == null) {
                 waybill("upkeep", "pause", named("orders"));
                 drawn.deleteByPosition(20, false);
+                if (meanwhile.equals("erasure")) {
+                    waybill("table", "erase", named("orders"));
+                }
                 drawn.append(105);
-                if (upserts) {
+                if (meanwhile.equals("upsert")) {
                     drawn.upsert("part");
                 }
                 rows.set(drawn.rows());
