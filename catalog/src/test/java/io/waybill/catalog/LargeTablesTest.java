@@ -94,6 +94,17 @@ class LargeTablesTest {
     }
 
     @Test
+    void anOwnerCanStillStopTheCatalogsMergesThroughIcebergsLibrary() {
+        createLarge(Map.of());
+        table.updateProperties().set(MANIFEST_MERGE_ENABLED, "false").commit();
+
+        append(1);
+        append(1);
+
+        assertThat(filesByManifest()).contains(LARGE);
+    }
+
+    @Test
     void nothingIsSplitWhileAnOlderNodeCouldLetWritersMerge() {
         catalog = watched(TestCatalog.beforeUpgrade());
         createLarge(Map.of());
@@ -117,7 +128,7 @@ class LargeTablesTest {
         JsonNode second = appendHolding(first.get("token").asText());
 
         assertThat(first.at("/metadata/properties").path(MANIFEST_MERGE_ENABLED).asText())
-                .isEqualTo("false");
+                .isEqualToIgnoringCase("false");
         assertThat(second.get("metadata").has("properties")).isFalse();
     }
 

@@ -19,7 +19,8 @@ public final class LargeTables {
     /** The most that the catalog merges into one manifest of a large table. It splits one that has over twice as many. */
     public static final int FILES_PER_MANIFEST = 10_000;
 
-    public static final ShownProperties NO_MERGING = ShownProperties.NONE.with(MANIFEST_MERGE_ENABLED, "false");
+    /** In capitals, since Iceberg's library would not send an owner's own {@code false} if it saw the same. */
+    public static final ShownProperties NO_MERGING = ShownProperties.NONE.with(MANIFEST_MERGE_ENABLED, "FALSE");
 
     private LargeTables() {}
 

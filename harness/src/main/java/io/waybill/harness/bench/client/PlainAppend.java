@@ -243,7 +243,8 @@ final class PlainAppend {
     private static boolean merges(JsonNode table) {
         return table.path("properties")
                 .path(TableProperties.MANIFEST_MERGE_ENABLED)
-                .asBoolean(true);
+                .asText("true")
+                .equalsIgnoreCase("true");
     }
 
     private static boolean isMergeDue(List<Manifest> inherited) {
