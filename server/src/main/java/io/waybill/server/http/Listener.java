@@ -118,7 +118,8 @@ public final class Listener {
         if (draining || isOneTooMany) {
             request.response().putHeader(HttpHeaders.CONNECTION, HttpHeaders.CLOSE);
         }
-        if (WaitingSocket.takeWait(((ConnectionBase) request.connection()).channel()) instanceof Duration waited) {
+        Duration waited = WaitingSocket.takeWait(((ConnectionBase) request.connection()).channel());
+        if (waited != null) {
             request.headers().set(Headers.SPENT, Long.toString(waited.toMillis()));
         }
         request.response().putHeader(Headers.NODE, node);

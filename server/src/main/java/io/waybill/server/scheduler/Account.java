@@ -114,7 +114,8 @@ final class Account {
         long bestTag = Long.MAX_VALUE;
         for (Flow flow : flows) {
             long start = Math.max(flow.tag, lastFlowTag);
-            if (start < bestTag && flow.line.peek() instanceof Ticket first && isDue(first, now)) {
+            Ticket first = start < bestTag ? flow.line.peek() : null;
+            if (first != null && isDue(first, now)) {
                 best = first;
                 bestTag = start;
             }

@@ -6,13 +6,15 @@ import static io.waybill.server.scheduler.Time.SECOND;
 /**
  * How many requests a principal may have in service beside other principals'. Taking turns to start is not enough, since most
  * of a commit's work comes later, in waves that every other request waits behind. So it is cut whenever a lighter principal has
- * to wait, and otherwise doubles each second, up to twice what is in use.
+ * to wait, and otherwise moves towards twice what is in use, by a factor of two each second.
  */
 final class Allowance {
     private static final double FIRST_PER_CORE = 32;
     private static final double LEAST_PER_CORE = 2;
     private static final double KEPT_BY_CUT = 0.8;
     private static final long STEP = 20 * MILLI;
+
+    private static final double LONGEST_STEP_SECONDS = 20;
 
     private final int cores;
     private double most;
@@ -25,8 +27,9 @@ final class Allowance {
 
     boolean admits(int inService, long now) {
         if (now - grownAt >= STEP) {
-            double grown = most * Math.pow(2, (double) (now - grownAt) / SECOND);
-            most = Math.min(grown, Math.max(FIRST_PER_CORE * cores, 2.0 * inService));
+            // Work in service comes in waves, so a dip must not take the room that the next wave needs.
+            double change = Math.pow(2, Math.min((double) (now - grownAt) / SECOND, LONGEST_STEP_SECONDS));
+            most = Math.clamp(Math.max(FIRST_PER_CORE * cores, 2.0 * inService), most / change, most * change);
             grownAt = now;
         }
         return inService < most;

@@ -12,6 +12,8 @@ final class Book {
     /** In seconds. Our clients try a read for 30 s, so each request gets a last try within that, at the front of its line. */
     static final int LONGEST_AWAY = 24;
 
+    private static final int LAST_TRY_FROM = 20;
+
     private final int[] returns = new int[LONGEST_AWAY + 1];
     private long second;
     private long lastReturn;
@@ -33,14 +35,14 @@ final class Book {
         }
         // A shortage that has only just begun may be over soon, so nobody is sent away for many times as long as it has
         // lasted.
-        int longest = (int) Math.min(2 + 2 * (current - busySince), LONGEST_AWAY - awayBefore % LONGEST_AWAY);
+        int longest = (int) Math.min(2 + 2 * (current - busySince), awayBefore < LAST_TRY_FROM ? LONGEST_AWAY - awayBefore : LONGEST_AWAY);
         int away = 1;
         while (away <= longest && returns[slot(current + away)] >= perSecond) {
             away++;
         }
         if (away > longest) {
             // All are full. Whoever came back soon would only be refused again.
-            away = IntStream.rangeClosed(Math.ceilDiv(2 * longest, 3), longest)
+            away = IntStream.rangeClosed(awayBefore == 0 ? Math.ceilDiv(2 * longest, 3) : longest, longest)
                     .reduce((a, b) -> returns[slot(current + b)] < returns[slot(current + a)] ? b : a)
                     .orElseThrow();
         }

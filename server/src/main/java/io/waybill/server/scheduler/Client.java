@@ -83,7 +83,8 @@ final class Client {
 
     boolean takePass(int table, long now) {
         for (int i = 0; passes != null && i < MOST_PASSES; i++) {
-            if (passes[i] instanceof Pass pass && pass.table == table && now < pass.until) {
+            Pass pass = passes[i];
+            if (pass != null && pass.table == table && now < pass.until) {
                 passes[i] = null;
                 return true;
             }

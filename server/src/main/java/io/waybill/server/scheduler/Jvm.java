@@ -55,6 +55,7 @@ public class Jvm implements Machine {
     }
 
     @Override
+    @SuppressWarnings("ThreadPriorityCheck") // A virtual thread that yields does go to the back of its queue.
     public long giveWay(long nanos) {
         if (nanos > 0) {
             LockSupport.parkNanos(nanos);

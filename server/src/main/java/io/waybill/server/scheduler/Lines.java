@@ -326,7 +326,8 @@ final class Lines {
         for (var all = waiting.iterator(); all.hasNext(); ) {
             Account account = all.next();
             long tag = Math.max(account.tag, lastTag);
-            if (tag < bestTag && account.next(now) instanceof Ticket first && hasRoomFor(first, now)) {
+            Ticket first = tag < bestTag ? account.next(now) : null;
+            if (first != null && hasRoomFor(first, now)) {
                 best = first;
                 bestTag = tag;
             } else if (!account.isWaiting()) {
@@ -366,7 +367,7 @@ final class Lines {
         }
         ticket.account.start(ticket, lastTag, now);
         lastTag = ticket.account.tag;
-        if (!ticket.account.equals(servedLast)) {
+        if (!ticket.account.equals(servedLast) && ticket.request.operation() != Operation.BORROW) {
             switchedAt = servedLast == null ? 0 : now;
             servedLast = ticket.account;
         }

@@ -102,7 +102,8 @@ public final class Scheduler {
         AtomicReference<@Nullable Ticket> unanswered = new AtomicReference<>(ticket);
         var _ = ticket.reply.whenComplete((_, _) -> unanswered.set(null));
         var _ = ticket.request.abandoned().thenRun(() -> {
-            if (unanswered.get() instanceof Ticket open) {
+            Ticket open = unanswered.get();
+            if (open != null) {
                 serial.run(() -> lines.hungUp(open, now()));
             }
         });
