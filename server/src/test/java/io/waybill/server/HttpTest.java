@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.Closer;
 import com.sun.management.UnixOperatingSystemMXBean;
+import io.waybill.catalog.Deadline;
 import io.waybill.catalog.Operation;
 import io.waybill.catalog.Reply;
 import io.waybill.catalog.Request;
@@ -124,6 +125,13 @@ class HttpTest {
         assertThat(passed.headers().firstValue("Content-Encoding")).hasValue("gzip");
         assertThat(text(node.get(TABLE))).isEqualTo("{}");
         assertThat(text(node.get(TABLE, "Accept-Encoding", "gzip;q=0, br"))).isEqualTo("{}");
+    }
+
+    @Test
+    void aDeadlineReachesTheCatalog() throws InterruptedException {
+        var _ = node.get(TABLE, "Waybill-Timeout-Ms", "5000", "Waybill-Spent-Ms", "30");
+
+        assertThat(Deadline.of(node.served.take())).isEqualTo(new Deadline(5_000_000_000L, 30_000_000));
     }
 
     @Test

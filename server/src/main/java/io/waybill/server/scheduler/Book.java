@@ -35,7 +35,8 @@ final class Book {
         }
         // A shortage that has only just begun may be over soon, so nobody is sent away for many times as long as it has
         // lasted.
-        int longest = (int) Math.min(2 + 2 * (current - busySince), awayBefore < LAST_TRY_FROM ? LONGEST_AWAY - awayBefore : LONGEST_AWAY);
+        int longest = (int) Math.min(
+                2 + 2 * (current - busySince), awayBefore < LAST_TRY_FROM ? LONGEST_AWAY - awayBefore : LONGEST_AWAY);
         int away = 1;
         while (away <= longest && returns[slot(current + away)] >= perSecond) {
             away++;

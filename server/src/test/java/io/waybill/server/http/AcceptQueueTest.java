@@ -9,6 +9,7 @@ import io.vertx.core.VertxOptions;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.net.PfxOptions;
 import io.waybill.catalog.Reply;
+import io.waybill.protocol.Headers;
 import io.waybill.server.security.OpenGate;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -45,6 +46,7 @@ class AcceptQueueTest {
     private static final int FIRST_ROUNDS = 3 * AcceptQueue.UNREAD_PER_LOOP;
 
     private final List<String> served = Collections.synchronizedList(new ArrayList<>());
+    private final List<Long> spentMillis = Collections.synchronizedList(new ArrayList<>());
     private final List<Socket> sockets = new ArrayList<>();
     private final CountDownLatch held = new CountDownLatch(1);
     private Vertx vertx;
@@ -109,6 +111,18 @@ class AcceptQueueTest {
     }
 
     @Test
+    void aWaitInTheQueueCountsTowardsTheFirstRequestsDeadline() throws IOException {
+        listenAndHold(new HttpServerOptions(), LONG);
+        List<Socket> all = sendMany(AcceptQueue.UNREAD_PER_LOOP + 5, "patient");
+        awaitAccepted(); // That takes a second.
+
+        held.countDown();
+
+        requireServed(all);
+        assertThat(spentMillis).filteredOn(millis -> millis >= 900).hasSize(5);
+    }
+
+    @Test
     void anotherHostPassesACrowdThatCameBeforeAndAfterIt() throws IOException {
         listenAndHold(new HttpServerOptions(), LONG);
         List<Socket> all = sendMany(200, "crowd");
@@ -152,6 +166,7 @@ class AcceptQueueTest {
                 .build();
         Route route = Route.instant("GET /note", Route.Access.ANYONE, call -> {
             served.add(call.query().get("name"));
+            spentMillis.add(Long.valueOf(call.header(Headers.SPENT, "0")));
             return Reply.noContent();
         });
         port = new Listener("a", List.of(route), new OpenGate(List.of()), limits)
