@@ -167,8 +167,9 @@ class ConnectionsTest {
 
     private static CompletableFuture<String> send(Connections connections, S3Request request) {
         EventLoop loop = connections.chooseLoop();
-        return CompletableFuture.supplyAsync(() -> connections.send(request, request.headers(), loop), loop)
-                .thenCompose(sent -> sent.thenApply(response -> new String(response.body(), UTF_8)));
+        return CompletableFuture.completedFuture(request)
+                .thenComposeAsync(it -> connections.send(it, it.headers(), loop), loop)
+                .thenApply(response -> new String(response.body(), UTF_8));
     }
 
     private static String ok(String body) {
