@@ -34,6 +34,7 @@ final class Room {
     /** What the loops were given when they were last asked to go round, if they have since. */
     private final AtomicLong done = new AtomicLong();
 
+    private final AtomicInteger lengthy = new AtomicInteger();
     private final AtomicInteger threadsWithoutCore = new AtomicInteger();
     /** Whether the last thread had to wait long for a core, as on a cold node. A few threads are then a long queue. */
     private volatile boolean isSlow;
@@ -42,8 +43,7 @@ final class Room {
     private volatile long restedAt;
 
     private long given;
-    private long askedAt;
-    private final AtomicInteger lengthy = new AtomicInteger();
+    private long asked;
 
     /** @param onRoom may be called on any thread */
     Room(Machine machine, Runnable onRoom) {
@@ -78,6 +78,7 @@ final class Room {
 
     /** Changes are few beside a flood of reads, and loops that wait for a core go round too seldom to hold them to that. */
     boolean onLoopsFor(Ticket ticket) {
+        askLoops();
         return ticket.isChange || ticket.kind == Kind.BEGUN || given - done.get() < ROUND * machine.cores();
     }
 
@@ -108,14 +109,18 @@ final class Room {
         return machine.giveWay(rests ? Math.min(slice, LONGEST_SLICE) * 2 * lengthy.get() / machine.cores() : 0);
     }
 
-    /** The loops are asked when half of the room is gone, so that those which keep up never hold a request back. */
     void giveLoops(long work) {
         given += work;
-        if (done.get() == askedAt && given - askedAt >= ROUND * machine.cores() / 2) {
-            long asked = given;
-            askedAt = asked;
+        askLoops();
+    }
+
+    /** They are asked when half of the room is gone, so that loops which keep up never hold a request back. */
+    private void askLoops() {
+        if (done.get() == asked && given - asked >= ROUND * machine.cores() / 2) {
+            long soFar = given;
+            asked = soFar;
             machine.afterRound(() -> {
-                done.set(asked);
+                done.set(soFar);
                 onRoom.run();
             });
         }

@@ -270,6 +270,23 @@ class SchedulerTest {
     }
 
     @Test
+    void largeRepliesThatEndInOneRoundDoNotKeepLaterReadsOut() {
+        node.coreIsTaken = false;
+        node.endsAtOnce = false;
+        node.loopGoesRound = false;
+        node.sendMany(2, () -> request(LOAD_TABLE, "large"));
+        List.copyOf(node.inService.values())
+                .forEach(reply -> reply.complete(new Reply(200, Map.of(), new byte[1 << 20], false)));
+        node.loopGoesRound = true;
+        node.afterRound.remove().run();
+
+        Sent later = node.send(LOAD_TABLE, "later");
+        node.pass(10);
+
+        assertThat(node.serves(later)).isTrue();
+    }
+
+    @Test
     void aFailureReachesItsOwnRequestAlone() {
         Sent broken = node.send(APPEND, "broken");
         node.send(APPEND, "next");
