@@ -180,6 +180,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [What a commit costs in the catalog](commit-cost.md)
 - [Keeping each table ready on its owner](resident-record.md)
 - [A commit in three rows](three-rows.md)
+- [A request's way in and out](loads-on-the-loop.md)
 - [A mark for each round](a-mark-for-each-round.md)
 - [Where a commit's CPU goes](where-the-cpu-goes.md)
 - [What the fixes for wrong answers cost](cost-of-the-fixes.md)

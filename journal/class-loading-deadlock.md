@@ -28,3 +28,5 @@ fills that queue, and may go past 256.
 | 5,000 | Not run | Not freed in 8 s, with 3,040 carriers |
 
 That is the worst order, with all in one queue. We have not seen a node in this deadlock.
+
+The watchdog's queue doubles each time that it is filled, so it later also probed from a new thread, whose queue is likely to be empty. The two are now one: a new thread probes until a carrier starts.

@@ -41,7 +41,13 @@ about a server with a fixed name, and takes a stopping one for up. So the rule c
 tables are forwarded as before. To pass over that one alone takes a fourth check and a rule for each node, which may be worth it on twelve nodes.
 
 **Members are not learned.** HAProxy takes new servers only from DNS, its socket or Lua, and each node is in eight backends. `make-haproxy-config` writes the lines, as the chart does.
-A member that is not listed gets its tables' requests by forwarding.
+A member that is not listed gets its tables' requests by forwarding. So that a fourth node takes no edit, the script now lists names that need not exist yet, and HAProxy takes them up from DNS. The other ways were not built:
+
+| Option | Why not |
+| --- | --- |
+| One name for all nodes, with `server-template` | Each backend deals the addresses to its slots by itself, so one cannot track another's checks or share its table of nodes |
+| Lua fills spare slots from replies | It needs a second file wherever the first goes, and addresses that hold from the proxy's side |
+| `set-dst` to an address that a reply has named | Such a server has no health check, so a silent node would hold its requests for 40 s |
 
 ## The load before an append
 
