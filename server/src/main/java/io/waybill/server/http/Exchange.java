@@ -1,10 +1,11 @@
 package io.waybill.server.http;
 
+import io.vertx.core.Context;
+import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerRequest;
-import io.vertx.core.internal.ContextInternal;
 import io.waybill.catalog.Principal;
 import io.waybill.catalog.Reply;
 import io.waybill.ledger.UnavailableException;
@@ -33,7 +34,7 @@ final class Exchange {
     private static final byte[] NO_BODY = {};
     private static final int LONGEST_AWAY_SECONDS = 8;
 
-    private final ContextInternal loop = ContextInternal.current();
+    private final Context loop = Vertx.currentContext();
     private final HttpServerRequest request;
     private final BufferLimiter.Share share;
     private final Gate gate;
@@ -151,8 +152,8 @@ final class Exchange {
     private void answer(Route route, Call call) {
         var _ = failing(() -> route.handler().apply(call)).handle((answer, cause) -> {
             Reply reply = finish(route, call, cause == null ? answer : failure(route, cause));
-            // This runs at once if the reply was made on the loop.
-            loop.emit(_ -> new ReplyWriter(request, reply).send(share::release));
+            // Even on the loop it goes behind the other loads of its read index, since writes are cheaper in a row.
+            loop.runOnContext(_ -> new ReplyWriter(request, reply).send(share::release));
             return null;
         });
     }
