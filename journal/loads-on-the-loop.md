@@ -1,7 +1,7 @@
 # A request's way in and out
 
 **Problem.** A commit of the peak's mix comes with 2.7 loads. Receiving those requests, serving the loads and sending the replies took about 30% of the nodes' CPU. The aim was to bring
-that part to 40% of what it was. **That is missed.** RESULT
+that part to 40% of what it was. **That is missed.** A load takes 13 to 19% less CPU, and a commit of the mix 4 to 7% less. The cheaper audit log saves a secured node 3 to 5% more.
 
 ## The roofline
 
@@ -43,7 +43,27 @@ With the calls for turns and loans taken out, all three of its tests failed at 1
 
 ## What each change gained
 
-GAINS
+One node with authentication and the audit log, without TLS, had two cores, and its compilers, the generator and the blob service had six. Four builds ran side by side on an otherwise idle 32-core machine, three times, and changed cores
+each time. CPU is the node's without its compilers, over 18 to 23 s. No run was void. The machine's CPUs waited 93 and 112 s for their host in the first turns, and 3 to 57 in the others.
+The script is that of [the resident record](resident-record.md#the-script-that-timed-the-nodes), for one node.
+
+*Loads* is 4,790 stock loads and 47 commits a second on 640 tables, and counts those commits' CPU too. *The mix* is 0.08 of the peak with slow blobs.
+
+| Build | µs for a load | KB for a load | µs for a commit of the mix | KB for it |
+| --- | --- | --- | --- | --- |
+| `fd99865b`, with a thread for each load | 240; 220; 213 | 33 | 3,614; 3,325; 3,266 | 501 to 520 |
+| **On the loop** (`fd99865b`) | 203; 186; 180 | 30 | | |
+| And fewer copies, the table of loads' times, a shorter search for claims, and replies written at once (`d342a7bc`) | 209; 190; 197 | 24 | | |
+| And the finished reply, routes in a tree and a principal's own grant first | 197; 179; 186 | 20 | 3,436; 3,187; 3,026 | 433 to 437 |
+| Before the audit log's change (`3e376733`) | | | 4,847; 4,405; 4,185 | 793 to 823 |
+| After it, with reads logged too (`7e57afc6`) | | | 4,620; 4,283; 3,977 | 669 to 675 |
+
+- **The loop is nearly all of the gain:** 15% of a load in each turn. The finished reply, the tree and the grants gained 6% together.
+- **The third row lost 2 to 9%.** A throwaway build chose at random for each reply, so that one profile could compare the ways. Joining a reply off the heap cost the same as on it (5.6 and 5.8% of the node), and stays for its allocation.
+  Writing at once took 7.7%, and writing in the loop's next task 4.5. We had expected to save a task. We infer that writes in a row wake their readers less. That part was taken back, and the builds were not timed again.
+- The audit log's own threads went from 282–304 µs a commit to 178–194. At 316 commits a second few syncs are shared, so a fuller node should gain more. That was not measured.
+- The last two rows are older builds, and do not compare with the others.
+
 
 **A claim's note was the load's hidden read.** A claim to a turn lasts 30 s, but every load searched all seven periods of the day's notes for one. After a restart the filters know nothing of those periods, so for a day each new
 pair of client and table would have read RocksDB seven times, and left its loop. It now searches one period, which the filters cover at most four hours after a start.
@@ -63,7 +83,12 @@ a collision cannot be aimed at, and one that is pushed out is only logged again.
 Trino 483 sends no header with its user. With `session=USER` it makes an unsigned JWT for each query, and Iceberg 1.11 offers that to the token endpoint as the subject of an exchange, with Trino's own token as the actor.
 That got 401. It now gets a token of the actor's that names the user. We did not give the user's own grants effect, since nothing but Trino's word says who it is.
 
-TLSRESULT
+Logging reads took 0.5% of three secured nodes that served 2,800 loads and 35 commits a second, and at most 1.3% of their HTTP loops.
+
+## TLS and tokens
+
+In that profile, which had TLS, encrypting for clients took 2.0% and decrypting 1.4. Handshakes took 0.3, tokens 2.1 and grants 0.8. So TLS was left as it is.
+The threads of the log took 39%, with a directory for storage and so the shortest pause between read indexes. We take most of that for those questions, which go by time and not by loads.
 
 ## Options of the JVM
 
@@ -99,4 +124,4 @@ so [the earlier verdict](cold-start.md) stands.
 
 ## Next
 
-An HTTP codec of our own on Netty might save 2% of a node. A marker for each table that has a claim would spare most loads their one read of the ledger.
+The loops still take 125 µs for a load. An HTTP codec of our own on Netty might save 2% of a node. A marker for each table that has a claim would spare most loads their one read of the ledger.
