@@ -128,6 +128,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [Access as a condition of the commit](access-as-a-condition.md)
 - [Access fails closed](access-in-doubt.md)
 - [Groups, creators and appends only](groups-and-creators.md)
+- [Warehouses](warehouses.md)
 - [Vended credentials](vended-credentials.md)
 - [What an appender can harm](what-an-appender-can-harm.md)
 - [Remote signing](remote-signing.md)

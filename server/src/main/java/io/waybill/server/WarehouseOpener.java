@@ -2,7 +2,6 @@ package io.waybill.server;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.collect.Maps;
 import io.waybill.catalog.Catalog;
 import io.waybill.catalog.Reply;
 import io.waybill.catalog.Request;
@@ -65,9 +64,8 @@ record WarehouseOpener(
     /** One after the first. */
     OpenWarehouse open(WarehouseRow row, Catalog first, Function<Request, Reply> toOwner, Runnable giveWay) {
         checkArgument(new WarehouseSites(node, security.authenticates()).holds(row), WarehouseSites.notHeld(row));
-        Map<String, String> settings = Maps.transformEntries(row.settings(), secrets::inTheClear);
-        NodeConfig config =
-                WarehouseSettings.apply(node, security.authenticates(), row.location(), Map.copyOf(settings));
+        Map<String, String> settings = secrets.inTheClear(row.settings());
+        NodeConfig config = WarehouseSettings.apply(node, security.authenticates(), row.location(), settings);
         FileIO storage = Storage.open(List.of(row.location()), config.storage());
         if (storage instanceof LocalFileIO directory) {
             directory.requireSeal(row.location(), row.seal());

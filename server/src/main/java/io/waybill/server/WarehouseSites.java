@@ -48,8 +48,15 @@ public record WarehouseSites(NodeConfig node, boolean authenticates) {
     private static final Pattern PLAIN =
             Pattern.compile("s3://[a-z0-9][a-z0-9._-]*(/[\\p{L}\\p{N}._=@+-]+)*|(/[\\p{L}\\p{N}._=@+-]+)+");
 
-    /** The one spelling in which a location is stored. */
+    /**
+     * The one spelling in which a location is stored. A directory's has no links, so that comparing locations later asks nothing of
+     * a volume that may hang.
+     */
     public static String plain(String location) {
+        return requirePlain(withoutLinks(requirePlain(location)));
+    }
+
+    private static String requirePlain(String location) {
         String plain = CharMatcher.is('/').trimTrailingFrom(FileNames.canonical(location));
         checkArgument(
                 plain.length() <= MAX_LENGTH
@@ -69,9 +76,12 @@ public record WarehouseSites(NodeConfig node, boolean authenticates) {
     }
 
     private static String identity(String location) {
-        String name = FileNames.identity(location);
-        name = name.startsWith("/") ? Links.realPathOf(Path.of(name)).toString() : name;
-        return CharMatcher.is('/').trimTrailingFrom(name) + "/";
+        return CharMatcher.is('/').trimTrailingFrom(FileNames.identity(location)) + "/";
+    }
+
+    private static String withoutLinks(String location) {
+        String name = FileNames.canonical(location);
+        return name.startsWith("/") ? Links.realPathOf(Path.of(name)).toString() : name;
     }
 
     /** The home of the warehouses that this node creates or adopts. */
@@ -103,7 +113,10 @@ public record WarehouseSites(NodeConfig node, boolean authenticates) {
                         node.list(Option.ARCHIVE_LOCATION).stream(),
                         directories.map(it -> it.toAbsolutePath().normalize().toString()))
                 .forEach(own -> checkArgument(
-                        !overlap(own, location), "%s overlaps %s, which the nodes' settings name", location, own));
+                        !overlap(withoutLinks(own), location),
+                        "%s overlaps %s, which the nodes' settings name",
+                        location,
+                        own));
     }
 
     /**

@@ -51,7 +51,7 @@ public final class LocalFileIO extends WholeFileIO {
         require(new Volume(pathOf(warehouse).normalize(), name));
     }
 
-    /** From now on, fails for any file that a symbolic link leads to outside this directory. */
+    /** From now on, fails for any file that a symbolic link leads to outside this directory, whose own path has none. */
     public void confineTo(String directory) {
         fence = pathOf(directory);
     }
@@ -174,7 +174,7 @@ public final class LocalFileIO extends WholeFileIO {
             volume.requireMountedFor(file);
         }
         Path directory = fence;
-        if (directory != null && !nearestThatExists(file).toRealPath().startsWith(directory.toRealPath())) {
+        if (directory != null && !nearestThatExists(file).toRealPath().startsWith(directory)) {
             throw new IOException("A symbolic link leads it out of " + directory);
         }
         return file;

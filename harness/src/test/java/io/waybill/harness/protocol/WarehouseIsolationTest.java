@@ -1,5 +1,6 @@
 package io.waybill.harness.protocol;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -149,6 +150,47 @@ class WarehouseIsolationTest {
                     .isEqualTo(theirs.location())
                     .startsWith(ads.location);
             assertThat(other.json().at("/metadata/snapshots")).isEmpty();
+        }
+    }
+
+    @Test
+    void transactionsOnTablesOfTheSameNamesBorrowAndChangeOnlyTheirOwn() throws Exception {
+        List<TableIdentifier> names = IntStream.range(0, 4)
+                .mapToObj(i -> TableIdentifier.of("db", "t" + i))
+                .toList();
+        try (WaybillCatalog ours = sales.open(new WaybillCatalog(), sales.credential);
+                WaybillCatalog theirs = ads.open(new WaybillCatalog(), ads.credential)) {
+            List<List<Table>> both = Stream.of(ours, theirs)
+                    .map(catalog -> names.stream()
+                            .map(name -> catalog.createTable(name, Commit.SCHEMA))
+                            .toList())
+                    .toList();
+
+            IntStream.range(0, 6).parallel().forEach(round -> {
+                Team team = round % 2 == 0 ? sales : ads;
+                String changes = IntStream.range(0, names.size())
+                        .mapToObj(i -> {
+                            Table table = both.get(round % 2).get(i);
+                            return "{\"identifier\": {\"namespace\": [\"db\"], \"name\": \"t%d\"}, \"append\": %s}"
+                                    .formatted(i, Bodies.append(table, List.of(Lake.file(table))));
+                        })
+                        .collect(joining(","));
+                Rest.Answer answer = team.rest(round)
+                        .post(team.path("transactions/append"), "{\"table-changes\": [" + changes + "]}");
+                assertThat(answer.status()).as(answer.text()).isEqualTo(200);
+                Table first = both.get(round % 2).getFirst();
+                assertThat(team.rest(round)
+                                .post(
+                                        team.path("namespaces/db/tables/t0/append"),
+                                        Bodies.append(first, List.of(Lake.file(first))))
+                                .status())
+                        .isEqualTo(200);
+            });
+
+            for (List<Table> tables : both) {
+                assertThat(tables.stream().map(table -> Commit.historyOf(table).size()))
+                        .containsExactly(6, 3, 3, 3);
+            }
         }
     }
 

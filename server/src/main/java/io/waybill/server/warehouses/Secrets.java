@@ -21,11 +21,14 @@ import io.waybill.ledger.Rows;
 import io.waybill.server.WarehouseSettings;
 import java.text.ParseException;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 
 /**
  * Encrypts warehouses' storage secrets before they reach the log, and so the nodes' disks, backups and the archive. The keys are in
@@ -69,14 +72,20 @@ public final class Secrets {
         checkArgument(lacking.isEmpty(), "The members %s lack the first of this node's 'secrets.keys'", lacking);
     }
 
-    /** A setting's value as the ledger holds it. */
-    String stored(String name, String value) {
-        return WarehouseSettings.isSecret(name) ? encrypt(value) : value;
+    /** Settings as the ledger holds them. */
+    Map<String, String> stored(Map<String, String> settings) {
+        return withSecrets(settings, this::encrypt);
     }
 
-    /** @throws IllegalArgumentException if the setting is a secret for which this node lacks the key */
-    public String inTheClear(String name, String stored) {
-        return WarehouseSettings.isSecret(name) ? decrypt(stored) : stored;
+    /** @throws IllegalArgumentException if this node lacks the key to one of the secrets */
+    public Map<String, String> inTheClear(Map<String, String> stored) {
+        return withSecrets(stored, this::decrypt);
+    }
+
+    private static Map<String, String> withSecrets(Map<String, String> settings, UnaryOperator<String> change) {
+        Map<String, String> changed = new HashMap<>(settings);
+        changed.replaceAll((name, value) -> WarehouseSettings.isSecret(name) ? change.apply(value) : value);
+        return changed;
     }
 
     private String encrypt(String secret) {

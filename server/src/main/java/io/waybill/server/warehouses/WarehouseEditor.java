@@ -101,9 +101,8 @@ public record WarehouseEditor(
         change((transaction, rules) -> {
             WarehouseRow row = find(name, id);
             // Only the secrets that stay are decrypted, so that one whose key is lost can be replaced.
-            Map<String, String> settings = new HashMap<>(Maps.transformEntries(
-                    Maps.filterKeys(row.settings(), key -> !updates.containsKey(key) && !removals.contains(key)),
-                    secrets::inTheClear));
+            Map<String, String> settings = new HashMap<>(secrets.inTheClear(
+                    Maps.filterKeys(row.settings(), key -> !updates.containsKey(key) && !removals.contains(key))));
             settings.putAll(updates);
             boolean isOwnAffair = !adopts && WarehouseSettings.onlyReplacesKeys(row.settings(), settings);
             if (!isOwnAffair && !rules.isAdmin(WarehouseId.FIRST, author)) {
@@ -201,7 +200,7 @@ public record WarehouseEditor(
         if (settings.keySet().stream().anyMatch(WarehouseSettings::isSecret)) {
             secrets.requireSharedBy(members.get(), ledger.rows());
         }
-        return Map.copyOf(Maps.transformEntries(settings, secrets::stored));
+        return secrets.stored(settings);
     }
 
     /** It also brings this node's rows up to date. */

@@ -6,11 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.memory.MemoryLedger;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class SecretsTest {
-    private static final String SECRET = "storage.s3.secret-access-key";
+    private static final Map<String, String> SETTINGS = Map.of("storage.s3.secret-access-key", "hunter2");
 
     private final Secrets old = new Secrets(List.of("old"));
     private final Secrets both = new Secrets(List.of("new", "old"));
@@ -18,12 +19,12 @@ class SecretsTest {
 
     @Test
     void aKeyIsReplacedByWayOfNodesThatHaveBoth() {
-        String stored = old.stored(SECRET, "hunter2");
-        String again = both.stored(SECRET, both.inTheClear(SECRET, stored));
+        Map<String, String> stored = old.stored(SETTINGS);
+        Map<String, String> again = both.stored(both.inTheClear(stored));
 
-        assertThat(stored).doesNotContain("hunter2");
-        assertThat(onlyNew.inTheClear(SECRET, again)).isEqualTo("hunter2");
-        assertThatThrownBy(() -> onlyNew.inTheClear(SECRET, stored)).hasMessageContaining("not among this node's");
+        assertThat(stored.toString()).doesNotContain("hunter2");
+        assertThat(onlyNew.inTheClear(again)).isEqualTo(SETTINGS);
+        assertThatThrownBy(() -> onlyNew.inTheClear(stored)).hasMessageContaining("not among this node's");
     }
 
     @Test

@@ -41,7 +41,8 @@ public final class CheckedProperties {
                 throw new Refusal(
                         Problem.FORBIDDEN,
                         "Only an admin of the whole catalog may set the property " + name
-                                + ", since it configures the clients of others. Set it in your own client instead");
+                                + ", since it configures the clients of others. Set it in your own client instead."
+                                + " A warehouse's own admin may not set it either");
             }
         });
     }
