@@ -119,7 +119,7 @@ so [the earlier verdict](cold-start.md) stands.
 ## What went wrong
 
 - The table of loads' times first took its megabyte at once, for each warehouse. `CommitCostTest` failed on its cold tables, and the table now grows.
-- We meant to let a node that is pinned to full cores count as short of CPU, since `Batching` goes by the whole machine. That would have improved the pinned benchmark by about a tenth, and no real node. We left it.
+- We meant to let a node that is pinned to full cores count as short of CPU, since `Batching` goes by the whole machine. By [its own figures](batching.md#the-options) that would improve the pinned benchmark by about a tenth, and no node that has a machine to itself. We left it.
   It also means that a cheaper build pauses less there, which hides some of its gain.
 
 ## Next
