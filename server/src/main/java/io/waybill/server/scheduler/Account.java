@@ -51,7 +51,6 @@ final class Account {
     long seenAt;
 
     private final Flow[] flows = new Flow[KINDS.length];
-    private final Pace pace;
     private final Allowance allowance;
     private final Rate cost;
     private final int cores;
@@ -63,7 +62,6 @@ final class Account {
         cost = new Rate(now);
         this.name = name;
         this.cores = cores;
-        pace = new Pace(now);
         for (Kind kind : KINDS) {
             flows[kind.ordinal()] = new Flow(now);
         }
@@ -102,20 +100,15 @@ final class Account {
         return now - blamedAt < BLAME_LASTS && open < MOST_HELD_BACK_PER_CORE * cores;
     }
 
-    /** Whether the pace lets a request start. */
-    boolean isDue(Ticket ticket, long now) {
-        return ticket.kind == Kind.BEGUN || pace.allows(now);
-    }
-
-    /** Its request that should start next, if any may. */
+    /** Its request that should start next, if any. */
     @Nullable
-    Ticket next(long now) {
+    Ticket next() {
         Ticket best = null;
         long bestTag = Long.MAX_VALUE;
         for (Flow flow : flows) {
             long start = Math.max(flow.tag, lastFlowTag);
             Ticket first = start < bestTag ? flow.line.peek() : null;
-            if (first != null && isDue(first, now)) {
+            if (first != null) {
                 best = first;
                 bestTag = start;
             }
@@ -135,9 +128,6 @@ final class Account {
         }
         inService++;
         flow.served.add(1, now);
-        if (ticket.kind != Kind.BEGUN) {
-            pace.begin(now);
-        }
     }
 
     /** @param kind null for a refusal, which takes no turn from its line */
@@ -173,8 +163,6 @@ final class Account {
                     heaviest.allowance.cut(heaviest.inService);
                     heaviest.blamedAt = now;
                 }
-            } else if (kind == Kind.BEGUN) {
-                pace.note(wait, now);
             }
         }
         return now - blamedAt < BLAME_LASTS ? 0 : longest;

@@ -274,7 +274,7 @@ final class Lines {
         Account account = ticket.account;
         if (ticket.request.operation() == Operation.BORROW) {
             start(ticket, now); // A loan serves work that is in service already.
-        } else if (waiting.isEmpty() && account.isDue(ticket, now) && hasRoomFor(ticket, now) && room.onCores()) {
+        } else if (waiting.isEmpty() && hasRoomFor(ticket, now) && room.onCores()) {
             startOrHold(ticket, now);
         } else {
             account.line(ticket.kind).add(ticket, now);
@@ -326,7 +326,7 @@ final class Lines {
         for (var all = waiting.iterator(); all.hasNext(); ) {
             Account account = all.next();
             long tag = Math.max(account.tag, lastTag);
-            Ticket first = tag < bestTag ? account.next(now) : null;
+            Ticket first = tag < bestTag ? account.next() : null;
             if (first != null && hasRoomFor(first, now)) {
                 best = first;
                 bestTag = tag;

@@ -27,13 +27,10 @@ class SharingModelTest {
     private final List<Group> all = List.of(appends, stock, loads);
     private final ModelNode node = new ModelNode(1);
 
-    /**
-     * Stock writers take a while between their requests, so a node that admitted loads freely would drown in commits.
-     * At three times its capacity, refusals take a fifth of this core.
-     */
+    /** Stock writers take a while between their requests, so their commits come in waves. */
     @ParameterizedTest
-    @CsvSource({"2, 5000, 90", "2, 500, 90", "3, 500, 80"})
-    void operationsKeepLandingThroughALongBurstAndNewOnesArePromptSoonAfter(int times, int timeoutMillis, int percent) {
+    @CsvSource({"2, 5000", "2, 500", "3, 5000", "3, 500"})
+    void operationsKeepLandingThroughALongBurstAndNewOnesArePromptSoonAfter(int times, int timeoutMillis) {
         loads.clients = 20;
         for (Group group : all) {
             group.timeoutNanos = timeoutMillis * MILLI;
@@ -49,7 +46,7 @@ class SharingModelTest {
         for (int second = 10; second < 60; second += 5) {
             assertThat(appends.doneIn(second, second + 5) + stock.doneIn(second, second + 5))
                     .as("from second %d", second)
-                    .isGreaterThanOrEqualTo(5 * 600 * percent / 100);
+                    .isGreaterThanOrEqualTo(5 * 600 * 9 / 10);
         }
         for (Group group : List.of(appends, stock)) {
             assertThat(group.p99(75, 80)).as(group.name).isLessThanOrEqualTo(group.p99(2, 8) * 3 / 2);
