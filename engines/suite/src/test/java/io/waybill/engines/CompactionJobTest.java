@@ -103,7 +103,9 @@ class CompactionJobTest extends CompactionScenario {
             try (var rows = IcebergGenerics.read(sorted.table)
                     .where(Expressions.equal("part", 1))
                     .build()) {
-                assertThat(Streams.stream(rows).map(row -> row.get(0, Integer.class)).toList())
+                assertThat(Streams.stream(rows)
+                                .map(row -> row.get(0, Integer.class))
+                                .toList())
                         .hasSizeGreaterThan(2)
                         .isSortedAccordingTo(Comparator.reverseOrder());
             }

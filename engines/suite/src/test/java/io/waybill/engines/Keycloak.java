@@ -37,7 +37,8 @@ record Keycloak(Process process, URI issuer) implements AutoCloseable {
                 .redirectErrorStream(true)
                 .redirectOutput(log.toFile());
         command.environment().put("JAVA_HOME", System.getProperty("java.home"));
-        Keycloak keycloak = new Keycloak(command.start(), URI.create("http://%s:%d/realms/lake".formatted(Ports.HOST, port)));
+        Keycloak keycloak =
+                new Keycloak(command.start(), URI.create("http://%s:%d/realms/lake".formatted(Ports.HOST, port)));
         Await.until(Duration.ofMinutes(10), () -> !keycloak.process.isAlive() || keycloak.isReady());
         if (!keycloak.isReady()) {
             keycloak.close();

@@ -19,11 +19,15 @@ class SecuredUpkeepTest {
             String credential = site.team("sales");
             site.team("audit");
             site.grant("sales", "admin", "audit");
-            site.admin().post("/v1/catalog/properties", Map.of("updates", Map.of("waybill.profile", "streaming", "waybill.upkeep.yield-ms", "0")));
+            site.admin()
+                    .post(
+                            "/v1/catalog/properties",
+                            Map.of("updates", Map.of("waybill.profile", "streaming", "waybill.upkeep.yield-ms", "0")));
             String upkeep = site.team("upkeep");
             site.grant("upkeep", "write", "sales");
             site.grant("upkeep", "read", "audit");
-            try (WaybillCatalog catalog = WaybillCatalog.builder().build("sales", Map.of("uri", uri, "credential", credential))) {
+            try (WaybillCatalog catalog =
+                    WaybillCatalog.builder().build("sales", Map.of("uri", uri, "credential", credential))) {
                 ModelledTable orders = new ModelledTable(catalog, TableIdentifier.of("sales", "orders"), 2, Map.of());
                 orders.append(110);
                 orders.delete(3);
@@ -31,7 +35,9 @@ class SecuredUpkeepTest {
 
                 Operator.Result run = Operator.waybill("upkeep", "--once", "--uri", uri, "--credential", upkeep);
 
-                assertThat(run.out()).contains("sales.orders: done; 110 data files into 2").containsPattern("audit.log: failed.*'write'");
+                assertThat(run.out())
+                        .contains("sales.orders: done; 110 data files into 2")
+                        .containsPattern("audit.log: failed.*'write'");
                 assertThat(run.status()).isOne();
                 orders.assertRowsMatchTheModel();
             }

@@ -1,12 +1,12 @@
 package io.waybill.engines;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import static java.util.stream.Collectors.joining;
 
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** One engine's MERGEs and DELETEs on its own partition of {@link Orders}, so that they conflict only with upkeep. */
 final class Statements {
@@ -52,7 +52,8 @@ final class Statements {
         String statement = merges
                 ? "MERGE INTO %s t USING (%s) s ON t.part = %d AND t.id IN (%s) AND t.id = s.id WHEN MATCHED THEN UPDATE SET revision = t.revision + 1"
                         .formatted(table, source, partition, list)
-                : "DELETE FROM %s WHERE part = %d AND id IN (%s) AND id IN (%s)".formatted(table, partition, list, source);
+                : "DELETE FROM %s WHERE part = %d AND id IN (%s) AND id IN (%s)"
+                        .formatted(table, partition, list, source);
         String outcome = "landed";
         try {
             engine.run(statement);

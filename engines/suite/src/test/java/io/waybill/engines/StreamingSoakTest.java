@@ -53,7 +53,8 @@ class StreamingSoakTest {
     private static final int MINUTES = Integer.getInteger("soak.minutes", 0);
     private static final int HISTORY = Integer.getInteger("soak.history", 0);
     private static final boolean IS_SOAK = MINUTES > 0;
-    private static final Duration LONGEST_NAP = Duration.ofSeconds(Integer.getInteger("soak.nap-seconds", IS_SOAK ? 50 : 1));
+    private static final Duration LONGEST_NAP =
+            Duration.ofSeconds(Integer.getInteger("soak.nap-seconds", IS_SOAK ? 50 : 1));
     private static final Duration BETWEEN_KILLS = Duration.ofSeconds(IS_SOAK ? 200 : 5);
     private static final Duration BETWEEN_SAMPLES = Duration.ofSeconds(IS_SOAK ? 23 : 2);
 
@@ -114,7 +115,8 @@ class StreamingSoakTest {
         orders.close();
 
         System.out.println(Files.readString(cluster.upkeep().log()));
-        engines.forEach(it -> System.out.printf("%s: %d landed, %d lost%n", it.label, it.landed.get(), it.losses.size()));
+        engines.forEach(
+                it -> System.out.printf("%s: %d landed, %d lost%n", it.label, it.landed.get(), it.losses.size()));
         List<String> grown = IS_SOAK ? compareHalves() : List.of();
         assertThat(orders.failures).isEmpty();
         String all = "SELECT id, revision FROM waybill." + name;
@@ -129,8 +131,9 @@ class StreamingSoakTest {
         if (IS_SOAK) {
             assertThat(engines.getLast().losses).isEmpty();
             assertThat(engines.get(0).landed.get() + engines.get(1).landed.get())
-                    .isGreaterThanOrEqualTo(
-                            19 * (engines.get(0).losses.size() + engines.get(1).losses.size()));
+                    .isGreaterThanOrEqualTo(19
+                            * (engines.get(0).losses.size()
+                                    + engines.get(1).losses.size()));
             assertThat(grown).isEmpty();
         }
     }
@@ -153,11 +156,16 @@ class StreamingSoakTest {
         catalog.createNamespace(name.namespace());
         Duration retention = HISTORY > 0 ? Duration.ofMillis(16L * HISTORY) : Duration.ofSeconds(150);
         Map<String, String> properties = Map.of(
-                "format-version", System.getProperty("soak.format", "2"),
-                "waybill.profile", "streaming",
-                "waybill.upkeep.yield-ms", IS_SOAK ? System.getProperty("soak.yield-ms", "90000") : "2000",
-                "waybill.managed.grace-ms", "20000",
-                "history.expire.max-snapshot-age-ms", Long.toString(retention.toMillis()));
+                "format-version",
+                System.getProperty("soak.format", "2"),
+                "waybill.profile",
+                "streaming",
+                "waybill.upkeep.yield-ms",
+                IS_SOAK ? System.getProperty("soak.yield-ms", "90000") : "2000",
+                "waybill.managed.grace-ms",
+                "20000",
+                "history.expire.max-snapshot-age-ms",
+                Long.toString(retention.toMillis()));
         Orders orders = new Orders(catalog.createTable(name, Orders.SCHEMA, Orders.SPEC, properties));
         orders.append(_ -> {});
         if (HISTORY > 0) {
@@ -169,8 +177,9 @@ class StreamingSoakTest {
     /** The engines take turns, unless {@code -Dsoak.overlap=true} has each go on by itself. */
     private void runStatements(List<Statements> engines) {
         Random random = new Random(1);
-        List<List<Statements>> teams =
-                Boolean.getBoolean("soak.overlap") ? engines.stream().map(List::of).toList() : List.of(engines);
+        List<List<Statements>> teams = Boolean.getBoolean("soak.overlap")
+                ? engines.stream().map(List::of).toList()
+                : List.of(engines);
         for (List<Statements> team : teams) {
             repeat(Duration.ZERO, () -> {
                 for (Statements engine : team) {
@@ -186,7 +195,8 @@ class StreamingSoakTest {
     private void sample(Table table, Engine trino, TableIdentifier name) {
         table.refresh();
         Map<String, String> summary = table.currentSnapshot().summary();
-        long files = Long.parseLong(summary.get("total-data-files")) + Long.parseLong(summary.get("total-delete-files"));
+        long files =
+                Long.parseLong(summary.get("total-data-files")) + Long.parseLong(summary.get("total-delete-files"));
         note("live files", files);
         long start = System.nanoTime();
         trino.run("SELECT count(*) FROM waybill.%s WHERE part = 3 AND customer = 500".formatted(name));
@@ -259,7 +269,9 @@ class StreamingSoakTest {
                 .filter(it -> it.at.compareTo(from) >= 0 && it.at.compareTo(to) < 0)
                 .mapToDouble(it -> (double) it.value)
                 .toArray();
-        assertThat(values).as("a soak of over %d minutes has samples", FILLING.toMinutes()).isNotEmpty();
+        assertThat(values)
+                .as("a soak of over %d minutes has samples", FILLING.toMinutes())
+                .isNotEmpty();
         return figure.equals("commit ms")
                 ? Quantiles.percentiles().index(99).compute(values)
                 : DoubleStream.of(values).average().orElseThrow();

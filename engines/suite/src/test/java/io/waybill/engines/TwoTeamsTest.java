@@ -182,32 +182,50 @@ class TwoTeamsTest {
 
     /** The cluster's admin makes the warehouse and names its admins, who do the rest. */
     private Team team(String name) throws Exception {
-        Minio minio = processes.add(Minio.start(Checkout.workDirectory("minio"), name, name + "-nodes", UUID.randomUUID().toString()));
+        Minio minio = processes.add(Minio.start(
+                Checkout.workDirectory("minio"),
+                name,
+                name + "-nodes",
+                UUID.randomUUID().toString()));
         Map<String, String> settings = new HashMap<>(Map.of("credentials.mode", "sts"));
         minio.clientProperties().forEach((key, value) -> settings.put("storage." + key, value));
-        cluster.admin().post("/v1/admin/warehouses", Map.of("name", name, "location", "s3://" + name, "settings", settings));
+        cluster.admin()
+                .post("/v1/admin/warehouses", Map.of("name", name, "location", "s3://" + name, "settings", settings));
         grant(cluster.admin().in(name), name + "-admin", "admin", List.of());
 
-        NodeClient own = new NodeClient(cluster.uris(), Duration.ofMinutes(1)).withToken(tokenOf(name + "-admin")).in(name);
+        NodeClient own = new NodeClient(cluster.uris(), Duration.ofMinutes(1))
+                .withToken(tokenOf(name + "-admin"))
+                .in(name);
         own.post("/v1/namespaces", Map.of("namespace", List.of("db")));
         own.post("/v1/catalog/properties", Map.of("updates", Map.of("waybill.profile", "streaming")));
         grant(own, name, "write", List.of("db"));
 
         Map<String, String> client = new HashMap<>(keycloak.loginOf(name));
         client.put("warehouse", name);
-        return new Team(name, minio, new Site(cluster, BlobService.clientProperties(minio.uri()), cluster.uris().getFirst()), client);
+        return new Team(
+                name,
+                minio,
+                new Site(
+                        cluster,
+                        BlobService.clientProperties(minio.uri()),
+                        cluster.uris().getFirst()),
+                client);
     }
 
     private static void grant(NodeClient admin, String role, String level, List<String> namespace) {
-        admin.post("/v1/admin/grants", Map.of("principal", "oidc-group:" + role, "level", level, "namespace", namespace));
+        admin.post(
+                "/v1/admin/grants", Map.of("principal", "oidc-group:" + role, "level", level, "namespace", namespace));
     }
 
     private String tokenOf(String client) throws Exception {
         HttpRequest login = HttpRequest.newBuilder(URI.create(keycloak.tokenEndpoint()))
                 .header("Content-Type", "application/x-www-form-urlencoded")
-                .POST(HttpRequest.BodyPublishers.ofString("grant_type=client_credentials&client_secret=secret&client_id=" + client))
+                .POST(HttpRequest.BodyPublishers.ofString(
+                        "grant_type=client_credentials&client_secret=secret&client_id=" + client))
                 .build();
-        String reply = DelegationScenario.HTTP.send(login, HttpResponse.BodyHandlers.ofString()).body();
+        String reply = DelegationScenario.HTTP
+                .send(login, HttpResponse.BodyHandlers.ofString())
+                .body();
         return JsonUtil.parse(reply, json -> JsonUtil.getString("access_token", json));
     }
 
@@ -229,11 +247,17 @@ class TwoTeamsTest {
         return Engine.trino(
                 team.site,
                 Map.of(
-                        "iceberg.rest-catalog.warehouse", team.name,
-                        "iceberg.rest-catalog.vended-credentials-enabled", "true",
-                        "iceberg.rest-catalog.security", "OAUTH2",
-                        "iceberg.rest-catalog.oauth2.credential", team.name + ":secret",
-                        "iceberg.rest-catalog.oauth2.server-uri", keycloak.tokenEndpoint(),
-                        "iceberg.rest-catalog.oauth2.scope", Keycloak.SCOPE));
+                        "iceberg.rest-catalog.warehouse",
+                        team.name,
+                        "iceberg.rest-catalog.vended-credentials-enabled",
+                        "true",
+                        "iceberg.rest-catalog.security",
+                        "OAUTH2",
+                        "iceberg.rest-catalog.oauth2.credential",
+                        team.name + ":secret",
+                        "iceberg.rest-catalog.oauth2.server-uri",
+                        keycloak.tokenEndpoint(),
+                        "iceberg.rest-catalog.oauth2.scope",
+                        Keycloak.SCOPE));
     }
 }

@@ -1,7 +1,5 @@
 package io.waybill.engines;
 
-import org.awaitility.core.ConditionFactory;
-import java.util.function.Supplier;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -12,7 +10,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.awaitility.core.ConditionFactory;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -62,12 +62,14 @@ class UpkeepBesideEnginesTest {
         trino.run("UPDATE %s SET words = 'trino' WHERE id %% 17 = 0".formatted(table));
         String inSpark = "SELECT to_json(struct(*))%s FROM %s ORDER BY id"
                 .formatted(version >= 3 ? ", _row_id, _last_updated_sequence_number" : "", table);
-        String inTrino = "SELECT id, part, words, price, day, at, list, pairs, to_hex(nested.\"inner\") FROM %s ORDER BY id"
-                .formatted(table);
+        String inTrino =
+                "SELECT id, part, words, price, day, at, list, pairs, to_hex(nested.\"inner\") FROM %s ORDER BY id"
+                        .formatted(table);
         List<String> bySpark = spark.run(inSpark);
         List<String> byTrino = trino.run(inTrino);
 
-        assertThat(waybill("upkeep", "--once", "--namespace", "of_" + format)).containsPattern("done; \\d{3} data files");
+        assertThat(waybill("upkeep", "--once", "--namespace", "of_" + format))
+                .containsPattern("done; \\d{3} data files");
 
         assertThat(spark.run(inSpark)).hasSize(304).isEqualTo(bySpark);
         assertThat(trino.run(inTrino)).hasSize(304).isEqualTo(byTrino);
@@ -91,8 +93,8 @@ class UpkeepBesideEnginesTest {
         PATIENTLY.until(() -> merge.isDone() || Files.exists(gate.resolve("reached")));
 
         var upkeep = inBackground(() -> waybill("upkeep", "--once", "--namespace", "yielding"));
-        PATIENTLY.until(() ->
-                upkeep.isDone() || waybill("upkeep", "status", "yielding").contains("waiting for a statement"));
+        PATIENTLY.until(
+                () -> upkeep.isDone() || waybill("upkeep", "status", "yielding").contains("waiting for a statement"));
         Files.write(gate.resolve("open"), new byte[0]);
 
         merge.join();
@@ -102,7 +104,8 @@ class UpkeepBesideEnginesTest {
     }
 
     private static <T> CompletableFuture<T> inBackground(Supplier<T> work) {
-        return CompletableFuture.supplyAsync(work, task -> Thread.ofPlatform().daemon().start(task));
+        return CompletableFuture.supplyAsync(
+                work, task -> Thread.ofPlatform().daemon().start(task));
     }
 
     /** With 110 files. */
