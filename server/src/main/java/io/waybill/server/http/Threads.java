@@ -43,7 +43,8 @@ public final class Threads {
 
     /** Serves a request on the HTTP event loop that calls this, in place of a thread. Null on any other thread. */
     public static @Nullable Executor loop() {
-        if (!Context.isOnEventLoopThread() || !(Vertx.currentContext() instanceof Context context)) {
+        Context context = Context.isOnEventLoopThread() ? Vertx.currentContext() : null;
+        if (context == null) {
             return null;
         }
         SPARED.increment();
