@@ -249,6 +249,39 @@ class LostRowsTest extends OnOneTable {
         assertThat(call(Operation.COMMIT_TABLE, request).status()).isEqualTo(status);
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, 200", "true, 422"})
+    void aFirstSnapshotWithAnUnknownParentMayHaveAChildInItsRequest(boolean repeatsFile, int status) {
+        DataFile first = file(table);
+        Prepared both = Prepared.of(
+                table, t -> t.newFastAppend().appendFile(first).toBranch("copy").commit());
+        both.then(t -> t.newFastAppend()
+                .appendFile(repeatsFile ? first : file(t))
+                .toBranch("copy")
+                .commit());
+        ObjectNode request = both.request();
+        ((ObjectNode) request.findValue("snapshot")).put("parent-snapshot-id", 7);
+
+        assertThat(call(Operation.COMMIT_TABLE, request).status()).isEqualTo(status);
+    }
+
+    /** After a restore, that parent may be a lost snapshot of the same run. */
+    @Test
+    void aRunMayNotNameAnUnknownParent() {
+        ObjectNode request = Prepared.of(
+                        table,
+                        t -> t.newFastAppend()
+                                .appendFile(file(t))
+                                .set("waybill.writer", "loader")
+                                .set("waybill.writer-sequence", "1")
+                                .toBranch("copy")
+                                .commit())
+                .request();
+        snapshotIn(request).put("parent-snapshot-id", 7);
+
+        assertThat(call(Operation.COMMIT_TABLE, request).status()).isEqualTo(409);
+    }
+
     @Test
     void anAppendThatClaimsFilesButListsNoneIsNotAcknowledged() {
         DataFile file = file(table);

@@ -6,6 +6,7 @@ import static io.waybill.catalog.simulation.Promise.PROGRESS;
 import static io.waybill.catalog.simulation.Promise.REFUSAL_IS_FINAL;
 import static io.waybill.catalog.simulation.Promise.SAME_OUTCOME;
 import static io.waybill.catalog.simulation.Promise.SAVED;
+import static org.apache.iceberg.TableProperties.GC_ENABLED;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -19,7 +20,6 @@ import io.waybill.tables.cleanup.Retention;
 import io.waybill.tables.state.ShownProperties;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.util.JsonUtil;
@@ -183,7 +183,7 @@ final class ReplyChecker {
             boolean keptName =
                     !lapsed && truth.keptName(attempt.writes().getFirst().base(), attempt.madeAt);
             FRESH_READS.check(wasCurrent(shown, keptName ? attempt.madeAt : 0), "%s got a stale table", attempt);
-        } else if (!landing.version().isShownAs(shown)) {
+        } else if (!landing.version().isShownAs(shown) && !isReplayOf(landing.version(), shown, sentAt)) {
             world.coverage.add("replay of a later version");
             SAME_OUTCOME.check(lostAFile(landing.version()), "%s got another version", attempt);
             FRESH_READS.check(
@@ -227,6 +227,13 @@ final class ReplyChecker {
         return truth.since(since).stream().anyMatch(state -> state.all().anyMatch(table -> table.isShownAs(shown)));
     }
 
+    /** A replay has its own version, with the properties that its table was shown with while the request was on its way. */
+    private boolean isReplayOf(Version landed, Version shown, int since) {
+        return truth.since(since).stream()
+                .anyMatch(state ->
+                        state.all().anyMatch(now -> now.uuid().equals(landed.uuid()) && landed.isShownAs(shown, now)));
+    }
+
     private void checkMetadataFile(JsonNode body) {
         if (body.has("metadata-location")) {
             JsonNode file =
@@ -238,14 +245,20 @@ final class ReplyChecker {
         }
     }
 
-    /** Only a window's files have the properties that replies are shown with. */
+    /** Of the properties that replies are shown with, a file has only a window's. */
     private static JsonNode asStored(JsonNode metadata) {
         if (!metadata.path("properties").has(ShownProperties.MARKER)) {
             return metadata;
         }
-        Map<String, String> own = ShownProperties.ownOf(TableMetadataParser.fromJson(metadata));
-        return metadata.<ObjectNode>deepCopy()
-                .set("properties", JsonUtil.mapper().valueToTree(own));
+        ObjectNode stored =
+                JsonUtil.mapper().valueToTree(ShownProperties.ownOf(TableMetadataParser.fromJson(metadata)));
+        if (metadata.path("properties").has(ShownProperties.PARTIAL)) {
+            if (stored.has(GC_ENABLED)) {
+                stored.set(ShownProperties.OWN_GC, stored.get(GC_ENABLED));
+            }
+            stored.put(GC_ENABLED, "false").put(ShownProperties.PARTIAL, "true");
+        }
+        return metadata.<ObjectNode>deepCopy().set("properties", stored);
     }
 
     static boolean isFinal(Reply reply) {

@@ -81,7 +81,12 @@ record Version(String name, long id, JsonNode json, TableMetadata metadata) {
 
     /** Whether a reply shows this version: whole, or as its window allows. */
     boolean isShownAs(Version shown) {
-        if (!shown.showsOnlyWhatItShould()) {
+        return isShownAs(shown, shown);
+    }
+
+    /** @param now the version that decides which properties are shown, which in a replay is the table's newest */
+    boolean isShownAs(Version shown, Version now) {
+        if (!shown.showsOnlyWhatItShould(now)) {
             return false;
         }
         ObjectNode rest = shown.json.deepCopy();
@@ -112,8 +117,8 @@ record Version(String name, long id, JsonNode json, TableMetadata metadata) {
     }
 
     /** A simulated table may be shown the ban on gc. It is shown the modes exactly if main counts equality deletes. */
-    private boolean showsOnlyWhatItShould() {
-        Snapshot main = metadata.currentSnapshot();
+    private boolean showsOnlyWhatItShould(Version now) {
+        Snapshot main = now.metadata.currentSnapshot();
         boolean hasEqualityDeletes = main != null
                 && PropertyUtil.propertyAsLong(main.summary(), SnapshotSummary.TOTAL_EQ_DELETES_PROP, 0) > 0;
         List<String> expected = Stream.of("delete", "merge", "update")

@@ -162,7 +162,7 @@ public record Census(
         return current(table, nowMillis).stream().anyMatch(census -> census.id == OF_NOTES && census.lastSerial == 1);
     }
 
-    /** For the parentless snapshot that the draft has just added, all of whose files have notes. */
+    /** For a snapshot that the draft has just added with no parent in the table, all of whose files have notes. */
     static void start(Draft draft, long snapshotId) {
         long stamp = draft.receipt().stamp();
         Edit.Note note = new Census(

@@ -126,7 +126,9 @@ public final class FileGuard {
             throw refusal(table, draft.base().version(), repeated, history.size(), removed);
         }
         note(draft, snapshot, history, removed, partitions);
-        if (snapshot.parentId() == null) {
+        // A table's first snapshot may name a parent from elsewhere, and then counts as adding all its files.
+        Long parentId = snapshot.parentId();
+        if (parentId == null || (draft.base().snapshotsAdded() == 0 && !table.retains(parentId))) {
             Census.start(draft, snapshot.id());
         }
     }

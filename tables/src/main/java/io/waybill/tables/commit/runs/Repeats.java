@@ -230,6 +230,10 @@ public final class Repeats {
 
     private void recordRuns(Draft draft, List<Long> extras) {
         owner.requireOwnStreams(draft, additions);
+        // A first snapshot's parent may be one that a restore has lost, and whose manifests hold this very run.
+        if (draft.base().snapshotsAdded() == 0 && bases.values().stream().anyMatch(Objects::nonNull)) {
+            throw Refusal.conflict("The commit names a run, and builds on a snapshot that is not in the table");
+        }
         Lineage table = draft.lineage();
         // A run of several snapshots is there only if the last of them is.
         Map<Map.Entry<Run, String>, Addition> completedBy = new HashMap<>();
