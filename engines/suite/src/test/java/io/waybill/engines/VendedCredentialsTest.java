@@ -5,13 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.waybill.cli.LocalService;
 import io.waybill.client.WaybillCatalog;
+import io.waybill.harness.Disks;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -20,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.stream.Stream;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.exceptions.BadRequestException;
 import org.apache.iceberg.exceptions.ForbiddenException;
@@ -123,12 +120,7 @@ class VendedCredentialsTest extends DelegationScenario {
         }
 
         assertThat(secrets).doesNotHaveDuplicates().doesNotContainNull();
-        try (Stream<Path> files = Files.walk(site.cluster().dir())) {
-            for (Path file : files.filter(Files::isRegularFile).toList()) {
-                String text = Files.readString(file, StandardCharsets.ISO_8859_1);
-                assertThat(secrets).as(file.toString()).noneMatch(text::contains);
-            }
-        }
+        assertThat(Disks.filesHolding(secrets, site.cluster().dir())).isEmpty();
     }
 
     @Test

@@ -1,18 +1,16 @@
 package io.waybill.harness.protocol;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.primitives.Bytes;
 import io.waybill.blob.BlobService;
 import io.waybill.catalog.Lake;
+import io.waybill.harness.Disks;
 import io.waybill.storage.LocalFileIO;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -21,7 +19,6 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.exceptions.ForbiddenException;
@@ -219,22 +216,9 @@ class WarehousesTest {
     void noNodesDiskOrBackupHoldsItsSecretInTheClear() throws IOException {
         team.createTable();
         cluster.waybill("backup", "save", team.name);
-        byte[] secret = team.secret.getBytes(UTF_8);
-        byte[] location = team.location.getBytes(UTF_8);
 
-        try (Stream<Path> files = Files.walk(cluster.dir)) {
-            List<byte[]> contents = files.filter(Files::isRegularFile)
-                    .map(WarehousesTest::bytesOf)
-                    .toList();
-            assertThat(contents.stream()
-                            .filter(bytes -> Bytes.indexOf(bytes, location) >= 0)
-                            .count())
-                    .isPositive();
-            assertThat(contents.stream()
-                            .filter(bytes -> Bytes.indexOf(bytes, secret) >= 0)
-                            .count())
-                    .isZero();
-        }
+        assertThat(Disks.filesHolding(List.of(team.location), cluster.dir)).isNotEmpty();
+        assertThat(Disks.filesHolding(List.of(team.secret), cluster.dir)).isEmpty();
     }
 
     @Test
@@ -343,15 +327,5 @@ class WarehousesTest {
         Map<String, String> more = new HashMap<>(settings);
         more.put(name, value);
         return more;
-    }
-
-    private static byte[] bytesOf(Path file) {
-        try {
-            return Files.readAllBytes(file);
-        } catch (NoSuchFileException _) {
-            return new byte[0];
-        } catch (IOException e) {
-            throw new AssertionError(e);
-        }
     }
 }
