@@ -47,6 +47,12 @@
         <exclude>org.apache.hadoop:*</exclude>
         <exclude>org.apache.orc:*</exclude>
         <exclude>org.apache.parquet:*</exclude>
+        <exclude>org.apache.iceberg:iceberg-data</exclude>
+        <exclude>org.apache.iceberg:iceberg-orc</exclude>
+        <exclude>org.apache.iceberg:iceberg-parquet</exclude>
+        <exclude>org.locationtech.jts:*</exclude>
+        <exclude>org.threeten:*</exclude>
+        <exclude>org.xerial.snappy:*</exclude>
       </excludes>
     </dependencySet>
     <!-- Nodes read no data file, so these stay off their class path. -->
@@ -57,6 +63,12 @@
         <include>org.apache.hadoop:*</include>
         <include>org.apache.orc:*</include>
         <include>org.apache.parquet:*</include>
+        <include>org.apache.iceberg:iceberg-data</include>
+        <include>org.apache.iceberg:iceberg-orc</include>
+        <include>org.apache.iceberg:iceberg-parquet</include>
+        <include>org.locationtech.jts:*</include>
+        <include>org.threeten:*</include>
+        <include>org.xerial.snappy:*</include>
       </includes>
     </dependencySet>
   </dependencySets>

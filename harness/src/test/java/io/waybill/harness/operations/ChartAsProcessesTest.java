@@ -192,7 +192,7 @@ class ChartAsProcessesTest {
     }
 
     @Test
-    void upkeepsPodLogsInOverTlsAndVisitsATableThatAsks() throws Exception {
+    void upkeepsPodLogsInOverTls() throws Exception {
         makeAuthority("only");
         upgrade("");
         install(issue("only", SEC1_KEY));
