@@ -28,6 +28,7 @@ A managed table was expired but never compacted. A team had to host, schedule an
   Parquet columns must now have a type from a list that is known to be read exactly. Bytes that are not UTF-8 are the same kind of fault: the reader replaces them, so a file that shows U+FFFD is read again as bytes.
 - One such file first failed its whole group, in every round. A try now collects all faulty files, and the group goes again without them.
 - An erasure first said "gone" while its file lay outside the table's directories, where the catalog deletes nothing. Its own test found that. It now names the directory.
+- It said so too while a live manifest had the removed file as a deleted entry, with its bounds, which for a small file are its rows. A tester found an address there on an idle table. Upkeep now rewrites those manifests first.
 - Adding new files to a waiting round raised the sequence number of all its outputs. An erasure from between would then have taken a file with carried deletes for clean. Rereading the code found that.
 - A visit gave up after 20 minutes whatever the table's `yield-ms`, so a long one could have kept it from ever committing.
 - Iceberg lets a rewrite add a delete file only in place of another. A late delete file that also names files which stay is therefore split, and then removed.

@@ -1,43 +1,28 @@
 package io.waybill.client;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
-import static org.apache.iceberg.types.Types.NestedField.optional;
-import static org.apache.iceberg.types.Types.NestedField.required;
 
+import io.waybill.client.compaction.ManifestEntries;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import org.apache.iceberg.DataFile;
-import org.apache.iceberg.FileFormat;
-import org.apache.iceberg.InternalData;
 import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.ManifestFiles;
 import org.apache.iceberg.ManifestWriter;
 import org.apache.iceberg.RewriteManifests;
-import org.apache.iceberg.Schema;
-import org.apache.iceberg.StructLike;
 import org.apache.iceberg.TableMetadata;
-import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.io.FileIO;
-import org.apache.iceberg.types.Types;
 import org.apache.iceberg.util.Tasks;
 import org.jspecify.annotations.Nullable;
 
 /** The manifests that now hold the files of those that a rewrite planned to replace, and what else they hold. */
 final class MergedManifests {
-    /** Iceberg's reader shows an entry's file, and not these. */
-    private static final Schema ENTRY = new Schema(
-            required(0, "status", Types.IntegerType.get()), optional(1, "snapshot_id", Types.LongType.get()));
-
-    private static final int DELETED = 2;
-
     /** A file that was removed and added again has other numbers, and is another. */
     private record Listed(
             String location,
@@ -142,7 +127,7 @@ final class MergedManifests {
     }
 
     private ManifestFile copyWithout(Set<Listed> left, ManifestFile manifest) throws IOException {
-        Iterator<Long> snapshotIds = snapshotIdsIn(manifest).iterator();
+        Iterator<Long> snapshotIds = ManifestEntries.snapshotIdsIn(manifest, io).iterator();
         ManifestWriter<DataFile> copy = ManifestFiles.write(
                 table.formatVersion(),
                 table.spec(manifest.partitionSpecId()),
@@ -159,20 +144,5 @@ final class MergedManifests {
             }
         }
         return copy.toManifestFile();
-    }
-
-    /** Of its live entries, in order. */
-    private List<Long> snapshotIdsIn(ManifestFile manifest) throws IOException {
-        List<Long> ids = new ArrayList<>();
-        try (CloseableIterable<StructLike> entries = InternalData.read(FileFormat.AVRO, io.newInputFile(manifest))
-                .project(ENTRY)
-                .build()) {
-            for (StructLike entry : entries) {
-                if (!Objects.equals(entry.get(0, Integer.class), DELETED)) {
-                    ids.add(requireNonNullElse(entry.get(1, Long.class), manifest.snapshotId()));
-                }
-            }
-        }
-        return ids;
     }
 }

@@ -29,6 +29,8 @@ import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.ManifestContent;
+import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.RewriteManifests;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotSummary;
 import org.apache.iceberg.Table;
@@ -118,7 +120,7 @@ final class Visit {
     Outcome run() throws InterruptedException {
         try {
             rewriteFiles();
-            rewriteManifests();
+            mergeManifests();
         } catch (IOException | RuntimeException e) {
             blame(e);
         }
@@ -161,19 +163,43 @@ final class Visit {
         }
     }
 
-    private void prepare(Survey survey, long start) throws InterruptedException {
-        // An equality delete holds the keys of its rows, so it must go too.
-        boolean isErasing = survey.hasFileThatMustMove() || survey.oldestDeletes() <= terms.eraseThrough();
-        if (terms.eraseThrough() >= 0 && !isErasing) {
-            erased = new TableUpkeep.Erased(
-                    terms.eraseThrough(), survey.snapshot().snapshotId());
-            end(Outcome.DONE, "No file of main has an erased row");
+    private void prepare(Survey survey, long start) throws IOException, InterruptedException {
+        if (terms.eraseThrough() >= 0 && !hasErasedRows(survey)) {
+            finishErasure(survey);
         }
-        if (!survey.isWorthwhile() && !isErasing) {
+        if (!survey.isWorthwhile() && !hasErasedRows(survey)) {
             survey.recordWhatIsLeft();
         } else if (!survey.plan().groups().isEmpty()) {
             rewrite(survey, start);
         }
+    }
+
+    /** An equality delete holds the keys of its rows, so it counts too. */
+    private boolean hasErasedRows(Survey survey) {
+        return survey.hasFileThatMustMove() || survey.oldestDeletes() <= terms.eraseThrough();
+    }
+
+    /** No file has an erased row any more, but manifests may still have those files' bounds. */
+    private void finishErasure(Survey survey) throws IOException {
+        Snapshot clean = survey.snapshot();
+        List<ManifestFile> marked = Tombstones.manifestsWith(survey.table(), clean);
+        if (!marked.isEmpty()) {
+            if (!rewriteManifests(marked.size(), () -> Tombstones.drop(loader.get(), marked))) {
+                return;
+            }
+            // Main may have gone anywhere meanwhile. Newer tombstones are of files without such rows.
+            Table table = loader.get();
+            clean = table.currentSnapshot();
+            if (clean == null
+                    || hasErasedRows(Survey.of(table, clean, rulesFor(table), 1))
+                    || Tombstones.manifestsWith(table, clean).stream()
+                            .anyMatch(it ->
+                                    it.sequenceNumber() <= survey.snapshot().sequenceNumber())) {
+                return;
+            }
+        }
+        erased = new TableUpkeep.Erased(terms.eraseThrough(), clean.snapshotId());
+        end(Outcome.DONE, "");
     }
 
     /** A survey holds some of a snapshot's data files, and all of its delete files. */
@@ -353,29 +379,36 @@ final class Visit {
         }
     }
 
-    /** It takes no turn, since it removes no data file. */
-    private void rewriteManifests() {
+    private void mergeManifests() throws IOException {
         Table table = loader.get();
         var small = Survey.smallManifests(table).values().stream()
                 .flatMap(Set::stream)
                 .filter(manifest -> manifest.content() == ManifestContent.DATA)
                 .collect(toSet());
-        if (small.size() < Finding.MANIFESTS_THRESHOLD / 2) {
-            return;
+        if (small.size() >= Finding.MANIFESTS_THRESHOLD / 2) {
+            RewriteManifests update = table.rewriteManifests().clusterBy(_ -> 0).rewriteIf(small::contains);
+            var _ = rewriteManifests(small.size(), update::commit);
         }
+    }
+
+    private interface Commit {
+        void run() throws IOException;
+    }
+
+    /** Returns whether it landed. It takes no turn, since it removes no data file. */
+    private boolean rewriteManifests(int count, Commit commit) throws IOException {
         try {
-            table.rewriteManifests()
-                    .clusterBy(_ -> 0)
-                    .rewriteIf(small::contains)
-                    .commit();
-            tally = tally.plus(Tally.ofManifests(small.size()));
-            end(Outcome.DONE, "");
+            commit.run();
         } catch (RuntimeException e) {
             if (!Survey.isConflict(e)) {
                 throw e;
             }
             tally = tally.plus(Tally.ofConflicts(1));
+            return false;
         }
+        tally = tally.plus(Tally.ofManifests(count));
+        end(Outcome.DONE, "");
+        return true;
     }
 
     private void spurn(String file, String why) {

@@ -30,7 +30,8 @@ final class Login {
     @Option(
             names = "--warehouse",
             paramLabel = "NAME",
-            description = "The warehouse of the tables, principals or grants. Default: the first, or all for running upkeep.")
+            description =
+                    "The warehouse of the tables, principals or grants. Default: the first, or all for running upkeep.")
     private String warehouse = "";
 
     NodeClient apply(NodeClient plain) {

@@ -113,6 +113,15 @@ final class DrawnTable {
         return added;
     }
 
+    FileScanTask appendFileOf(int rows) {
+        DataFile file = write(row(ids++), rows - 1);
+        table.newAppend().appendFile(file).commit();
+        return files().stream()
+                .filter(task -> task.file().location().equals(file.location()))
+                .findFirst()
+                .orElseThrow();
+    }
+
     /** Deletes positions of some files, whether or not those rows are live. */
     void deleteByPosition(int files, boolean inOneFile) {
         table.refresh();

@@ -25,6 +25,7 @@ import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.MetadataColumns;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Table;
@@ -211,6 +212,34 @@ class UpkeepTest extends WithUpkeep {
         assertThat(drawn.table.currentSnapshot().summary())
                 .containsEntry("total-delete-files", "0")
                 .containsEntry("total-records", Integer.toString(rows.size()));
+        assertThat(drawn.table.currentSnapshot().allManifests(drawn.table.io()))
+                .noneMatch(ManifestFile::hasDeletedFiles);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void anErasureKeepsTheLaterDeletesOfAManifestFromWhichItDropsATombstone(int format) throws Exception {
+        DrawnTable drawn = new DrawnTable(writer(), named("orders"), new Random(1), format, List.of(FileFormat.AVRO));
+        drawn.table
+                .updateProperties()
+                .set(TableProperties.MANIFEST_MIN_MERGE_COUNT, "2")
+                .commit();
+        drawn.append(1);
+        drawn.upsert("id");
+        waybill("table", "erase", named("orders"));
+        // One row in a hundred is too few for the file to be rewritten.
+        drawn.deleteByPosition(List.of(drawn.appendFileOf(100)), false);
+        List<String> rows = drawn.rows();
+
+        runUpkeep();
+
+        assertThat(waybill("table", "erasure", named("orders"))).contains("are in no file of main");
+        assertThat(drawn.rows()).isEqualTo(rows);
+        assertThat(drawn.table.currentSnapshot().allManifests(drawn.table.io()))
+                .noneMatch(ManifestFile::hasDeletedFiles);
+        assertThat(drawn.table.currentSnapshot().deleteManifests(drawn.table.io()))
+                .extracting(ManifestFile::existingFilesCount)
+                .containsExactly(1);
     }
 
     @Test
