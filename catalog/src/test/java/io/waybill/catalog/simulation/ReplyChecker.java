@@ -92,7 +92,8 @@ final class ReplyChecker {
         world.scheduler.trace(attempt + " gets " + answer + " " + message);
         world.coverage.add("reply " + answer.status() + " " + answer.errorType());
         if (answer.status() < 300) {
-            checkSuccess(attempt, answer, body, sentAt, sentAtMillis);
+            boolean isReplay = Boolean.parseBoolean(reply.headers().get(Headers.REPLAYED));
+            checkSuccess(attempt, answer, body, isReplay, sentAt, sentAtMillis);
         } else {
             refusals.check(attempt, answer, message);
         }
@@ -144,7 +145,8 @@ final class ReplyChecker {
         SAME_OUTCOME.check(right, "the key of %s was said to be %s", attempt, outcome);
     }
 
-    private void checkSuccess(Attempt attempt, Answer answer, JsonNode body, int sentAt, long sentAtMillis) {
+    private void checkSuccess(
+            Attempt attempt, Answer answer, JsonNode body, boolean isReplay, int sentAt, long sentAtMillis) {
         Attempt.Landing own = landingOf(attempt);
         // Once its derived key has lapsed, a request that landed is a rerun like any other.
         boolean lapsed = attempt.key() == null && world.scheduler.millis() - attempt.madeAtMillis >= DAY_MILLIS;
@@ -183,7 +185,7 @@ final class ReplyChecker {
             boolean keptName =
                     !lapsed && truth.keptName(attempt.writes().getFirst().base(), attempt.madeAt);
             FRESH_READS.check(wasCurrent(shown, keptName ? attempt.madeAt : 0), "%s got a stale table", attempt);
-        } else if (!landing.version().isShownAs(shown) && !isReplayOf(landing.version(), shown, sentAt)) {
+        } else if (!landing.version().isShownAs(shown) && !(isReplay && isReplayOf(landing.version(), shown, sentAt))) {
             world.coverage.add("replay of a later version");
             SAME_OUTCOME.check(lostAFile(landing.version()), "%s got another version", attempt);
             FRESH_READS.check(
