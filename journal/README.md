@@ -180,6 +180,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [Two ceilings, and what 40,000 commits a second would need](ceilings.md)
 - [What a commit costs in the catalog](commit-cost.md)
 - [Keeping each table ready on its owner](resident-record.md)
+- [Less code between a request and its proposal](less-code-for-a-commit.md)
 - [A commit in three rows](three-rows.md)
 - [A request's way in and out](loads-on-the-loop.md)
 - [A mark for each round](a-mark-for-each-round.md)
