@@ -74,6 +74,11 @@ Members record their keys' fingerprints, so that nothing is stored which one of 
 - **Notices of departed tables** lie under `_waybill/` too, and first made a dropped warehouse's location look like another cluster's.
 - **Epochs did not cover a warehouse's location** when a backup was restored elsewhere. [That is a bug of its own](bugs/restored-copy-shares-warehouses.md).
 
+## Do the tests bite?
+
+We took out five guards in one build: a change's condition that its warehouse is live, a directory's fence, the check of the home, the limit on a warehouse's own principals, and the
+limit on the client settings that its admin may set. Five tests failed, one for each guard. No other test of warehouses has been seen to fail without its code.
+
 ## Left open
 
 - The nodes reach a warehouse's bucket with its keys or with their own identity, and never by assuming its role. The SDK's provider would block a request's thread, or keep one for each warehouse.
