@@ -102,7 +102,7 @@ class IcebergS3GatewayTest {
         body = page;
         headers = Map.of("ETag", "\"1\"", "x-amz-request-id", "1", "Content-Type", "application/json");
 
-        FileCheck check = warehouse.checkDataFiles(List.of(FILE), Map.of(FILE, 4096L));
+        FileCheck check = warehouse.dataFiles().check(List.of(FILE), Map.of(FILE, 4096L));
 
         await().atMost(Duration.ofMinutes(1))
                 .untilAsserted(() -> assertThatThrownBy(check::forecast).isInstanceOf(StorageException.class));

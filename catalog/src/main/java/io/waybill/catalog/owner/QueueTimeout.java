@@ -93,16 +93,16 @@ final class QueueTimeout {
     boolean endsEarly(Step step, List<Lane> lanes, @Nullable Uploads shared, CompletableFuture<?> verdict) {
         beganNanos = waits.platform().nanoTime();
         CompletableFuture<Void> checked = step.uploads().checked();
-        long writes = warehouse.writesBegun();
+        long writes = warehouse.writes().begun();
         // A commit sleeps until its verdict, and not only until its check, which saves it a wake-up.
         if (isTransaction
                 ? waits.within(timeout(lanes), step.needs(shared))
                 : checked.isDone() || waits.within(SHORTEST, verdict) || checked.isDone()) {
             return false;
         }
-        warehouse.noteLate(writes);
+        warehouse.writes().noteLate(writes);
         if (!checked.isDone()) {
-            warehouse.distrustChecks();
+            warehouse.dataFiles().distrust();
         }
         if (isTransaction && !step.hasGivenWay()) {
             CompletableFuture<Void> end = waits.platform().after(SHORTEST);
@@ -134,6 +134,6 @@ final class QueueTimeout {
 
     private boolean hasLateWrite(Lane lane) {
         TableState table = lane.tip().table();
-        return table != null && warehouse.hasLateWriteIn(table.definition().metadataDirectory());
+        return table != null && warehouse.writes().areLateIn(table.definition().metadataDirectory());
     }
 }

@@ -111,7 +111,7 @@ public final class StandardCommit implements Change {
         this.gained = new GainedCompactions(updates, branches, snapshots.manifests());
         this.statisticsExist = new Once<>(() -> {
             if (asked.contains(UpdateKind.STATISTICS)) {
-                warehouse.requireDataFiles(Updates.lastingStatisticsFiles(updates));
+                warehouse.dataFiles().require(Updates.lastingStatisticsFiles(updates));
             }
             return true;
         });

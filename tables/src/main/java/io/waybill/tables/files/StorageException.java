@@ -1,7 +1,13 @@
 package io.waybill.tables.files;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Throwables;
 import java.nio.file.AccessDeniedException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The blob store failed. That says nothing about the request, so it is never recorded as an outcome. */
 public final class StorageException extends RuntimeException {
@@ -9,6 +15,20 @@ public final class StorageException extends RuntimeException {
 
     StorageException(String location, Throwable cause) {
         super("Storage failed on " + location + ": " + cause, cause);
+    }
+
+    /** Makes a request that fails only with one of these. */
+    static <T extends @Nullable Object> CompletableFuture<T> from(
+            String location, Function<String, CompletableFuture<T>> request) {
+        try {
+            return request.apply(location).exceptionally(failure -> {
+                throw new StorageException(
+                        location,
+                        failure instanceof CompletionException ? requireNonNull(failure.getCause()) : failure);
+            });
+        } catch (RuntimeException e) {
+            return CompletableFuture.failedFuture(new StorageException(location, e));
+        }
     }
 
     /** Whether storage said that it will not carry the request out. After any other failure it still may. */

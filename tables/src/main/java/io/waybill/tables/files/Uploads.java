@@ -42,7 +42,8 @@ public final class Uploads {
 
     /** Nobody may change the bytes afterwards. */
     public void put(String location, byte[] bytes) {
-        writes.put(location, warehouse.write(location, bytes));
+        warehouse.requireInside(location);
+        writes.put(location, warehouse.writes().begin(location, bytes));
     }
 
     /** For a file that takes long to make, which is then done outside the table's lock. */
@@ -52,7 +53,8 @@ public final class Uploads {
 
     /** For a file whose bytes are in memory anyway, so that waiting to be written costs none. */
     public void putShared(String location, Supplier<Content> content) {
-        writes.put(location, warehouse.write(location, content));
+        warehouse.requireInside(location);
+        writes.put(location, warehouse.writes().begin(location, content));
     }
 
     void alsoAwait(CompletableFuture<Void> check) {

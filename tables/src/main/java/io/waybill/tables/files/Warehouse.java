@@ -1,11 +1,7 @@
 package io.waybill.tables.files;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static com.google.common.base.Preconditions.checkState;
-import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import com.google.common.io.ByteStreams;
 import com.google.common.primitives.Ints;
@@ -19,27 +15,17 @@ import io.waybill.tables.memory.Reservation;
 import io.waybill.tables.memory.SharedCaches;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.iceberg.exceptions.NotFoundException;
 import org.apache.iceberg.io.FileIO;
@@ -55,13 +41,8 @@ public final class Warehouse {
     /** The largest file that the catalog reads, before and after decompression. */
     public static final int MAX_FILE_BYTES = 512 << 20;
 
-    private static final int LARGE_FILE_BYTES = 1 << 20;
-    private static final int WRITING_KILOBYTES = Ints.saturatedCast(HeapShare.WRITING.bytes() / 2 / 1024);
-
     private static final String ROOM_FOR_FILE_NAME = "-".repeat(128);
-    private static final int FEW_FILES = 8;
     private static final int MAX_DATED_FILES = 10_000;
-    private static final int PASSES_TO_REGAIN_TRUST = 1000;
 
     private final FileIO io;
     private final List<String> roots;
@@ -70,19 +51,11 @@ public final class Warehouse {
     private final Parallel parallel;
     private final BooleanSupplier mayDelete;
     private final SharedCaches caches;
-    private final Map<String, Write> writing = new ConcurrentHashMap<>();
-    private final AtomicLong writesBegun = new AtomicLong();
-    private final AtomicLong lastLateWrite = new AtomicLong();
-    private final AtomicInteger passesOwed = new AtomicInteger();
-
-    // Apart, so that one table's long history does not hold up the commits of others.
-    private final Room roomForSmallFiles;
-    private final Room roomForLargeFiles;
+    private final DataFiles dataFiles;
+    private final Writes writes;
 
     // Not from a request's reservation, or a wrong guess could get the request refused.
     private final Room roomForPrefetches;
-
-    private record Write(long number, CompletableFuture<Void> done) {}
 
     public Warehouse(
             FileIO io, List<String> roots, boolean checkDataFiles, Parallel parallel, BooleanSupplier mayDelete) {
@@ -98,8 +71,6 @@ public final class Warehouse {
             BooleanSupplier mayDelete,
             SharedCaches caches) {
         this.caches = caches;
-        this.roomForSmallFiles = new Room(caches, "small files", WRITING_KILOBYTES);
-        this.roomForLargeFiles = new Room(caches, "large files", WRITING_KILOBYTES);
         this.roomForPrefetches = new Room(caches, "prefetches", Ints.saturatedCast(HeapShare.GUESSED.bytes() / 1024));
         this.ownFolders = Stream.concat(roots.stream(), archives.stream())
                 .map(root -> LocationUtil.stripTrailingSlash(root) + "/_waybill")
@@ -109,6 +80,8 @@ public final class Warehouse {
         this.roots = roots.stream().map(LocationUtil::stripTrailingSlash).toList();
         this.checkDataFiles = checkDataFiles;
         this.parallel = parallel;
+        this.dataFiles = new DataFiles(this, io);
+        this.writes = new Writes(io, parallel, caches);
     }
 
     /** Where new tables go. */
@@ -127,6 +100,14 @@ public final class Warehouse {
     /** Where to keep what has been read from it. */
     public SharedCaches caches() {
         return caches;
+    }
+
+    public DataFiles dataFiles() {
+        return dataFiles;
+    }
+
+    public Writes writes() {
+        return writes;
     }
 
     public Parallel parallel() {
@@ -180,7 +161,7 @@ public final class Warehouse {
     }
 
     /** A name outside the warehouse may lead into it. */
-    private boolean mayBeLinked(String location) {
+    boolean mayBeLinked(String location) {
         return isLocal(location) && roots.stream().anyMatch(Warehouse::isLocal) && Locations.isStorable(location);
     }
 
@@ -235,161 +216,8 @@ public final class Warehouse {
         }
     }
 
-    private static boolean isAmbiguous(String location) {
+    static boolean isAmbiguous(String location) {
         return location.contains("?") || location.contains("#");
-    }
-
-    /**
-     * Starts to check that data and delete files exist in the warehouse, and to correct their sizes. A long check ends first, or commits that queue behind this one would wait for it.
-     * So does every check for a while after one has failed, or a stream of missing files would keep undoing the queue.
-     *
-     * @param stated the sizes to compare, by location
-     */
-    public FileCheck checkDataFiles(List<String> locations, Map<String, Long> stated) {
-        if (checkDataFiles && !locations.isEmpty() && locations.size() <= FEW_FILES && passesOwed.get() == 0) {
-            return new FileCheck(areAsStated(locations, stated).thenCompose(passed -> {
-                if (passed) {
-                    return CompletableFuture.completedFuture(Map.of());
-                }
-                Map<String, Long> corrections = new ConcurrentHashMap<>();
-                return parallel.start(() -> corrections.putAll(checkAndCount(locations, stated)))
-                        .thenApply(_ -> corrections);
-            }));
-        }
-        try {
-            return new FileCheck(CompletableFuture.completedFuture(checkAndCount(locations, stated)));
-        } catch (Refusal refusal) {
-            // Not yet, so that a writer is first told of a file that it may not name, whether or not that exists.
-            return new FileCheck(CompletableFuture.failedFuture(refusal));
-        }
-    }
-
-    /** Passes the usual files without a thread. False leaves the verdict, and its reason, to {@link #checkAndCount}. */
-    private CompletableFuture<Boolean> areAsStated(List<String> locations, Map<String, Long> stated) {
-        if (!(io instanceof AsyncFileIO async) || !Iterables.all(locations, this::isPlainlyInside)) {
-            return CompletableFuture.completedFuture(false);
-        }
-        CompletableFuture<Boolean> all = null;
-        for (String location : locations) {
-            Long wanted = stated.get(location);
-            CompletableFuture<Boolean> one = asked(location, async::beginSizeOf)
-                    .thenApply(size -> size.orElse(0) > 0 && (wanted == null || wanted == size.getAsLong()));
-            all = all == null ? one : all.thenCombine(one, Boolean::logicalAnd);
-        }
-        return requireNonNull(all).whenComplete((_, failure) -> {
-            if (failure != null) {
-                distrustChecks();
-            }
-        });
-    }
-
-    private boolean isPlainlyInside(String location) {
-        return contains(location) && Locations.isStorable(location) && !isAmbiguous(location);
-    }
-
-    /** Makes a request that fails only with a {@link StorageException}. */
-    private static <T extends @Nullable Object> CompletableFuture<T> asked(
-            String location, Function<String, CompletableFuture<T>> request) {
-        try {
-            return request.apply(location).exceptionally(failure -> {
-                throw new StorageException(
-                        location,
-                        failure instanceof CompletionException ? requireNonNull(failure.getCause()) : failure);
-            });
-        } catch (RuntimeException e) {
-            return CompletableFuture.failedFuture(new StorageException(location, e));
-        }
-    }
-
-    /** For when a check has failed, or has taken so long that its commit had to leave the queue. */
-    public void distrustChecks() {
-        passesOwed.set(PASSES_TO_REGAIN_TRUST);
-    }
-
-    private Map<String, Long> checkAndCount(List<String> locations, Map<String, Long> stated) {
-        Map<String, Long> corrections = new ConcurrentHashMap<>();
-        boolean passed = false;
-        try {
-            measure(locations, (location, size) -> {
-                if (!stated.containsKey(location) || !contradicts(location, size, stated.get(location))) {
-                    return;
-                }
-                if (size == 0) {
-                    throw Refusal.missing(location, "File " + location + " is empty");
-                }
-                corrections.put(location, size);
-            });
-            passed = corrections.isEmpty();
-            return corrections;
-        } finally {
-            if (passed) {
-                passesOwed.updateAndGet(owed -> Math.max(0, owed - 1));
-            } else {
-                distrustChecks();
-            }
-        }
-    }
-
-    private boolean contradicts(String location, long size, long stated) {
-        // A gateway that does not tell sizes gives 0.
-        if (size > 0 ? size == stated : readStart(location, 1).length > 0) {
-            return false;
-        }
-        confirmByListing(location, size);
-        return true;
-    }
-
-    /**
-     * A size that contradicts the file's writer may be that of a gateway's error page, which passes for any file but not
-     * for a listing. A FileIO that cannot list is believed.
-     */
-    private void confirmByListing(String location, long size) {
-        if (io instanceof SupportsPrefixOperations listable) {
-            // A FileIO may spell the scheme and the authority in its own way.
-            String name = location.substring(location.lastIndexOf('/'));
-            try {
-                checkState(
-                        Iterables.any(
-                                listable.listPrefix(location),
-                                file -> file.location().endsWith(name) && file.size() == size),
-                        "It gave a size of %s bytes, which its listing does not show",
-                        size);
-            } catch (RuntimeException e) {
-                throw new StorageException(location, e);
-            }
-        }
-    }
-
-    /** Refuses files that are outside the warehouse, missing, or of another size than their writer states. */
-    public void requireDataFiles(Map<String, Long> sizes) {
-        measure(sizes.keySet(), (location, size) -> {
-            long stated = sizes.getOrDefault(location, size);
-            if (size != stated && contradicts(location, size, stated)) {
-                throw Refusal.badRequest("File %s has %d bytes, and not the %d that the request states"
-                        .formatted(location, size, stated));
-            }
-        });
-    }
-
-    private void measure(Collection<String> locations, ObjLongConsumer<String> sizes) {
-        locations.forEach(Warehouse::requireUnambiguous);
-        if (!checkDataFiles) {
-            // The index of directories would not show whose file a link leads to.
-            locations.stream().filter(this::mayBeLinked).forEach(it -> Links.requireOwnName(it, roots));
-            return;
-        }
-        parallel.forEach(locations.stream().distinct().toList(), location -> {
-            boolean inside = contains(location);
-            OptionalLong size = inside ? sizeOf(location) : OptionalLong.empty();
-            if (size.isEmpty()) {
-                throw Refusal.missing(
-                        location,
-                        "File %s %s. The node setting check-data-files=false admits files unchecked"
-                                .formatted(location, inside ? "does not exist" : "is outside the warehouse"));
-            }
-            Links.requireOwnName(location, roots);
-            sizes.accept(location, size.getAsLong());
-        });
     }
 
     /** By storage's clock. Empty if the FileIO does not list the file. */
@@ -512,7 +340,7 @@ public final class Warehouse {
 
     private CompletableFuture<byte @Nullable []> beginRead(String location, int length) {
         if (io instanceof AsyncFileIO async) {
-            return asked(location, it -> async.beginRead(it, length));
+            return StorageException.from(location, it -> async.beginRead(it, length));
         }
         AtomicReference<byte @Nullable []> bytes = new AtomicReference<>();
         return parallel.start(() -> bytes.set(readStart(location, length))).thenApply(_ -> bytes.get());
@@ -542,10 +370,7 @@ public final class Warehouse {
     private @Nullable InputStream openIfPresent(String location) {
         requireInside(location);
         // A commit may build on a file that the commit before it is still writing.
-        Write write = writing.get(location);
-        if (write != null) {
-            Parallel.await(write.done);
-        }
+        writes.await(location);
         CriticalSection.leave();
         return StoredBytes.open(io, location);
     }
@@ -555,83 +380,6 @@ public final class Warehouse {
             throw Refusal.badRequest("File " + location + " does not exist");
         }
         return file;
-    }
-
-    /** Produces and writes a file in the background. */
-    CompletableFuture<Void> write(String location, Supplier<Content> content) {
-        requireInside(location);
-        return track(location, produceAndStore(location, content));
-    }
-
-    /** The same for bytes that are ready. A small file then needs no thread. */
-    CompletableFuture<Void> write(String location, byte[] bytes) {
-        requireInside(location);
-        CompletableFuture<Void> begun = tryBeginWrite(location, Content.of(bytes));
-        return track(location, begun != null ? begun : produceAndStore(location, () -> Content.of(bytes)));
-    }
-
-    private CompletableFuture<Void> track(String location, CompletableFuture<Void> write) {
-        writing.put(location, new Write(writesBegun.incrementAndGet(), write));
-        return write.whenComplete((_, _) -> writing.remove(location));
-    }
-
-    private CompletableFuture<Void> produceAndStore(String location, Supplier<Content> producer) {
-        AtomicReference<@Nullable CompletableFuture<Void>> begun = new AtomicReference<>();
-        return parallel.start(() -> {
-                    Content content = producer.get();
-                    begun.set(tryBeginWrite(location, content));
-                    if (begun.get() == null) {
-                        store(location, content);
-                    }
-                })
-                .thenCompose(_ -> requireNonNullElse(begun.get(), CompletableFuture.completedFuture(null)));
-    }
-
-    /** Null if the file must be {@linkplain #store stored} by a thread, which can wait for room. */
-    private @Nullable CompletableFuture<Void> tryBeginWrite(String location, Content content) {
-        int kilobytes = Ints.saturatedCast(content.length() >> 10);
-        if (io instanceof AsyncFileIO async
-                && content.length() <= Content.PIECE_BYTES
-                && roomForSmallFiles.tryTake(kilobytes)) {
-            return asked(location, it -> async.beginWrite(it, content.bytes()))
-                    .whenComplete((_, _) -> roomForSmallFiles.giveBack(kilobytes));
-        }
-        return null;
-    }
-
-    public long writesBegun() {
-        return writesBegun.get();
-    }
-
-    /** Says that those of the first so many writes that have yet to end are late. */
-    public void noteLate(long writes) {
-        lastLateWrite.accumulateAndGet(writes, Math::max);
-    }
-
-    public boolean hasLateWriteIn(String directory) {
-        long late = lastLateWrite.get();
-        return writing.entrySet().stream()
-                .anyMatch(it -> it.getValue().number <= late && Locations.isUnder(directory, it.getKey()));
-    }
-
-    /** A FileIO copies what it is given, so files wait here, as shared chunks, until there is room for the copy. */
-    private void store(String location, Content content) {
-        Room room = content.length() < LARGE_FILE_BYTES ? roomForSmallFiles : roomForLargeFiles;
-        long kilobytes = content.length() >> 10;
-        room.take(kilobytes);
-        try (OutputStream out = io.newOutputFile(location).createOrOverwrite()) {
-            if (content.length() <= Content.PIECE_BYTES) {
-                out.write(content.bytes());
-            } else {
-                try (InputStream in = content.open()) {
-                    in.transferTo(out);
-                }
-            }
-        } catch (IOException | RuntimeException e) {
-            throw new StorageException(location, e);
-        } finally {
-            room.giveBack(kilobytes);
-        }
     }
 
     public boolean deletesInBulk() {

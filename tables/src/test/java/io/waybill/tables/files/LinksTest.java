@@ -85,7 +85,8 @@ class LinksTest {
         InMemoryFileIO io = new InMemoryFileIO();
         io.addFile(root + "/" + name, new byte[1]);
         new Warehouse(io, List.of(root), checksDataFiles, new Parallel(Runnable::run), () -> true)
-                .checkDataFiles(List.of(root + "/" + name), Map.of())
+                .dataFiles()
+                .check(List.of(root + "/" + name), Map.of())
                 .forecast();
     }
 }

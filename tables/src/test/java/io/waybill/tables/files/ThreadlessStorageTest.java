@@ -56,7 +56,7 @@ class ThreadlessStorageTest {
     void aCommitWaitsForItsWriteItsCheckAndItsGuessWithoutAThread() {
         storage.addFile(FILE, new byte[3]);
         uploads.put(ROOT + "/manifest", new byte[] {7});
-        warehouse.checkDataFiles(List.of(FILE), Map.of(FILE, 3L)).guard(uploads, Map.of());
+        warehouse.dataFiles().check(List.of(FILE), Map.of(FILE, 3L)).guard(uploads, Map.of());
         try (Prefetch guess = warehouse.prefetch(FILE, 2)) {
             assertThat(uploads.checked()).isNotDone();
             assertThat(uploads.areWritten()).isFalse();
@@ -84,7 +84,7 @@ class ThreadlessStorageTest {
         storage.addFile(FILE, new byte[3]);
         answers.complete(null);
 
-        FileCheck check = warehouse.checkDataFiles(List.of(location, FILE), Map.of(location, 3L, FILE, 3L));
+        FileCheck check = warehouse.dataFiles().check(List.of(location, FILE), Map.of(location, 3L, FILE, 3L));
 
         assertThatThrownBy(check::forecast).isInstanceOf(Refusal.class).hasMessageContaining(reason);
     }
@@ -94,7 +94,7 @@ class ThreadlessStorageTest {
         storage.addFile(FILE, new byte[3]);
         answers.complete(null);
 
-        assertThat(warehouse.checkDataFiles(List.of(FILE), Map.of(FILE, 4L)).corrections())
+        assertThat(warehouse.dataFiles().check(List.of(FILE), Map.of(FILE, 4L)).corrections())
                 .isEqualTo(Map.of(FILE, 3L));
     }
 
@@ -104,7 +104,7 @@ class ThreadlessStorageTest {
         uploads.put(FILE, new byte[1]);
 
         assertThatThrownBy(() -> Parallel.await(uploads.written())).isInstanceOf(StorageException.class);
-        assertThatThrownBy(warehouse.checkDataFiles(List.of(FILE), Map.of())::forecast)
+        assertThatThrownBy(warehouse.dataFiles().check(List.of(FILE), Map.of())::forecast)
                 .isInstanceOf(StorageException.class);
     }
 }

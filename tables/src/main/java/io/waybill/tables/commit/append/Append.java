@@ -337,7 +337,7 @@ public final class Append implements Change {
         }
         if (check == null) {
             all = paths;
-            check = manifests.warehouse().checkDataFiles(paths, sizes);
+            check = manifests.warehouse().dataFiles().check(paths, sizes);
         }
 
         Map<String, String> summary = LinkedHashMap.newLinkedHashMap(

@@ -254,7 +254,7 @@ public final class OrphanedSnapshot {
                 !claims.hold(),
                 false,
                 needed,
-                manifests.warehouse().checkDataFiles(mustExist, Map.of()));
+                manifests.warehouse().dataFiles().check(mustExist, Map.of()));
     }
 
     private long announcedRemovals() {

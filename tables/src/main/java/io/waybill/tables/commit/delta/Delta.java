@@ -145,7 +145,7 @@ public record Delta(
                 sizes.put(file.path(), file.statedSize());
             }
         }
-        FileCheck check = warehouse.checkDataFiles(paths, sizes);
+        FileCheck check = warehouse.dataFiles().check(paths, sizes);
         return new Delta(
                 snapshot,
                 parentList,
