@@ -59,6 +59,14 @@ and is in brackets. No run broke a promise. Both builds had the first design of 
 | Appends pass only appends | (60.7); 60.1; 60.0 | 0 | (1,835); 1,512; 1,819 | 1.16 to 1.18 |
 | They pass compactions too | (60.3); 60.0; 60.3 | 0 | (1,658); 817; 808 | 1.03 to 1.04 |
 
+The final turns, at `7673147b`, ran only on the crowded machine, once each and with one node. The first two runs were out of CPU for over half of their time.
+
+| Workload | Gave up | Append p99, s |
+| --- | --- | --- |
+| `hot-engines.json --defaults` | 0, and 60.2 of 60.0 a second landed | **3.1** |
+| 36 stock INSERTs beside 15 deletes a second, where the first design (`9619d76f`) lost about 500 | 0 | 2.4 |
+| `strict-beside-appends.json` | 0. Under 0.05 overwrites a second landed, and the rest had become invalid | 1.4 |
+
 The generator needed a fix first. Its Flink stand-ins took 1,021 sinks each in rotation, and a window reaches back to every sink's last commit. So nothing was ever hidden, and a commit's replies came to 428 KB, against 210 now.
 
 One earlier run on the crowded machine, at a load of 200, reported that the window did not show the newest history. It had seven elections, and requests were still queued when the check began. That check compares two loads, so a commit
