@@ -86,6 +86,8 @@ the holder was held until its turn lapsed, and got 409. So the holder now passes
 
 ## Left
 
+[One scheduler](scheduler.md) has since replaced the lines, and has what is left now.
+
 - A request does not carry its wait in the accept queue, so the later lines cannot count it. A deadline in `Request` would.
 - The line for cores still serves the oldest first, for half of a client's timeout, and each refusal is first forwarded to the owner.
 - Requests on connections that are already open have no bound but their number, so `LoopLag` stays. Neither have handshakes of clients that connect first and greet later.
