@@ -36,6 +36,26 @@ The benchmark's marks are in memory, so it understates the deletions, each of wh
 After these, questions for read indexes were about half of the log's messages. So the longest pause for reads and for a node's commands became a quarter of a write to storage, up to 8 ms, where it was a fifth and 5.
 That is a plain trade: with slow blobs a read waits about 1.5 ms longer, beside the 33 ms that its first manifest then takes. A lone reader and storage of under 12 ms pause as before.
 
+## The nodes' CPU
+
+**The log's changes together save a tenth of the nodes' CPU,** and add about 4 ms to a commit and 1 ms to a load at the median. [The rows' changes](three-rows.md) show no gain here.
+
+The method and the rule for void runs are [those of the resident record](resident-record.md#method), with five cores for the nodes: 1,008 commits a second with slow blobs, on an otherwise idle machine with 32 AMD EPYC cores.
+The builds are `c899ff5e`, and the same with the log's commits (`49257ea3`, `7037b915`), the rows' (`059c03c3`, `baf64267`, `c899ff5e`) or both reverted. The first two builds below ran side by side, in turn with the last two.
+Cells list the three runs in order. None was void, nobody gave up and no promise broke. In the first the machine's CPUs waited 68 to 140 s for their host, and in the others under 6 s.
+
+| Build has | CPU for a commit, ms | Commit p50 | Append p99 | Load p50 | Load p99 | Storage requests | Writes |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Neither | 4.17; 4.03; 4.09 | 239; 202; 203 | 783; 635; 606 | 9.1; 6.9; 7.1 | 133; 80; 76 | 5.61 | 12.8 |
+| The log's | 3.79; 3.63; 3.67 | 235; 205; 208 | 817; 587; 618 | 9.8; 7.9; 8.1 | 180; 76; 75 | 5.27 | 12.9 |
+| The rows' | 4.23; 4.06; 3.97 | 238; 206; 200 | 734; 618; 605 | 10.4; 7.5; 6.6 | 116; 73; 73 | 5.62 | 8.2 |
+| Both | 3.86; 3.68; 3.54 | 223; 210; 206 | 669; 646; 644 | 9.8; 8.8; 8.0 | 99; 79; 78 | 5.26 | 8.2 |
+
+With both, the append p99 was 11 and 38 ms above that of the build with neither in the two quiet runs, and 114 below it in the first. Three runs cannot tell that from chance.
+
+The aim was to bring the ledger and tables' state, about 37% of the CPU, to 40% of their cost. They are at about three quarters. The log's cost goes by time and not by commits, so these changes save less for each commit at the whole peak, which was not run.
+What is left is a system call and a wake-up for each of some 2,000 messages a second, three syncs for each round, and general code of which no part has 0.5%.
+
 ## Not built
 
 | Option | Why not |

@@ -56,6 +56,13 @@ The first is now answered by a history of up to 4,096 snapshots that is in memor
 
 I first let the history answer every look-up of an id. But a draft that is out of date would then not find a snapshot that a newer note names, and could fail where it now only loses its race. So only the question about a request's own id uses it.
 
+## The whole mix
+
+**A commit of the peak's mix makes 8.2 writes where it made 12.8, so the aim of 7 is missed.** By arithmetic, most of the 2.2 beyond an append's six are the three that each expired snapshot takes, and the notes of commits with several files.
+
+**The nodes' CPU did not measurably fall:** 4.23, 4.06 and 3.97 ms for a commit, against 4.17, 4.03 and 4.09 without this page's changes ([the runs](a-mark-for-each-round.md#the-nodes-cpu)). The profiles had suggested 2 to 3%, which is about those runs' noise.
+Their stores were two minutes old and had hardly compacted. The gain that is shown is in what every added node pays, and in disk.
+
 ## For a standby, and for cold loads
 
 - **Going back a version.** Each command still carries all of its version's rows, and nothing is derived when it is applied. So a standby that keeps the former value of each key that a command touches can undo it exactly, pages included.
