@@ -65,7 +65,7 @@ The final turns, at `7673147b`, ran only on the crowded machine, once each and w
 | --- | --- | --- |
 | `hot-engines.json --defaults` | 0, and 60.2 of 60.0 a second landed | **3.1** |
 | 36 stock INSERTs beside 15 deletes a second, where the first design (`9619d76f`) lost about 500 | 0 | 2.4 |
-| `strict-beside-appends.json` | 0. Under 0.05 overwrites a second landed, and the rest had become invalid | 1.4 |
+| `strict-beside-appends.json`, with the limit of a second that was later taken back | 0. Under 0.05 overwrites a second landed, and the rest had become invalid | 1.4 |
 
 The generator needed a fix first. Its Flink stand-ins took 1,021 sinks each in rotation, and a window reaches back to every sink's last commit. So nothing was ever hidden, and a commit's replies came to 428 KB, against 210 now.
 
@@ -74,6 +74,8 @@ that lands between them fails it. That is the likely cause, and was not confirme
 
 ## An abandoned turn
 
+The aim of a second at most is **missed**, except at snapshot isolation, where a turn holds no append.
+
 A stock statement that finds a conflict leaves without a word, and looks like one that is still at work. Its turn held appends for up to 5 s.
 
 | Option | Verdict |
@@ -81,15 +83,17 @@ A stock statement that finds a conflict leaves without a word, and looks like on
 | Let the appends land, and put the statement after them as if it had come first | No. The rows would end as after a turn, but a reader could see an order that no serial history has. That is `over-appends`, which is the owner's to choose |
 | Watch storage for the writer's clean-up | Not built. It saves only the second half of the turn |
 | End any turn once an append has waited 1 s | Measured below. It would also starve a slow appender or transaction, which has no conflict to find |
-| The same, only for a writer that validates | Chosen |
+| The same, only for a writer that validates | Built in `f2a71e20`, and taken back |
 
 | `strict-beside-appends.json` | Append p99, s | Row deltas that gave up, of about 60 | Overwrites landed, of 1.7 a second |
 | --- | --- | --- | --- |
 | Turns of up to 5 s | (5.1); 5.2; 5.0 | (0); 0; 0 | (0.1); 0.1; 0.2 |
 | They end after an append's 1 s | (1.5); 1.4; 1.4 | (0); 0; **1** | (0.1); 0.1; 0.1 |
 
-That row delta outlived its 10 s of history. In one run with long turns, two commits of Iceberg's unaided client gave up instead. The variant that was measured charged a cut turn for the time that it took. The final code charges its whole length, so that
-futile long turns are barred sooner. The separate budget for long turns that were used is gone, since none holds appends that long.
+That row delta outlived its 10 s of history. In one run with long turns, two commits of Iceberg's unaided client gave up instead.
+
+**Why it was taken back.** That workload hid the price, since nearly all of its overwrites become invalid anyway. A model then tested a table with default settings and one append a second, beside stock overwrites of another partition that need 1.5 or 2.5 s an attempt.
+Before, 8 of 8 landed at their third try, and the slowest append took 2.6 s. With the limit, **none of 8** landed. A commit that gives up is worse than an append that waits. The unit tests had passed, because their model of a busy table held no real append.
 
 ## Five strict commits a second: missed
 

@@ -12,4 +12,4 @@
 - **Open:** a writer that needs over 5 s (`soDoesOneThatNeedsOverFiveSeconds`), and an abandoned turn (`aLongTurnThatIsAbandonedHoldsAppendsForASecondAtMost`).
   No rule fixes both. A stock retry lands only if the table stands still from its load to its commit, and in that time a writer that has left sends as little as one that is at work.
 
-**Since then** an append waits a second at most for such a turn, and the kind for writers that are behind is gone. [The reasons and the price](../streaming-profile.md#an-abandoned-turn).
+**Ending such turns after a second** [was tried and taken back](../streaming-profile.md#an-abandoned-turn). At snapshot isolation they hold no append.

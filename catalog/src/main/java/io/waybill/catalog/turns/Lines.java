@@ -40,9 +40,6 @@ final class Lines {
     /** A writer leaves a line which has had no turn for so long. */
     static final Duration PATIENCE = Duration.ofSeconds(4);
 
-    /** How long an append waits for a writer that validates. See journal/streaming-profile.md. */
-    private static final Duration LONGEST_HOLD = Duration.ofSeconds(1);
-
     private static final CompletableFuture<Void> NOW = CompletableFuture.completedFuture(null);
 
     private final Platform platform;
@@ -113,7 +110,6 @@ final class Lines {
         int timersStopped;
         long since;
         long startNanos;
-        long endNanos;
         boolean costsIfLapsed;
 
         Turn(Wish wish) {
@@ -160,7 +156,7 @@ final class Lines {
                 && line.heldCommits.isEmpty()
                 && line.waiting.isEmpty()) {
             // Nobody waits for its end.
-            lapseAfter(current.wish.length, table, line, current);
+            lapseLater(table, line, current);
             return CompletableFuture.completedFuture(false);
         }
         Turn turn = new Turn(wish);
@@ -220,11 +216,16 @@ final class Lines {
         if (line == null || turn == null) {
             return;
         }
-        if (turn.wish.holder.sharesTurns() && turn.wish.kind != TurnKind.LONG) {
+        TurnKind kind = turn.wish.kind;
+        if (turn.wish.holder.sharesTurns() && !kind.isLong()) {
             turn.costsIfLapsed &= !writer.sharesTurns();
         } else if (turn.wish.holder.covers(writer)) {
-            if (turn.wish.kind != TurnKind.LONG) {
-                typicalTurnNanos += (platform.nanoTime() - turn.startNanos - typicalTurnNanos) / 8;
+            Duration took = Duration.ofNanos(platform.nanoTime() - turn.startNanos);
+            if (!kind.isLong()) {
+                typicalTurnNanos += (took.toNanos() - typicalTurnNanos) / 8;
+            }
+            if (kind.costsWhenUsed(took, line.heldAppends())) {
+                addDebt(new Account(table, kind), took);
             }
             turn.stopTimer();
             reopen(table, line);
@@ -257,22 +258,11 @@ final class Lines {
         line.current = turn;
         turn.startNanos = platform.nanoTime();
         turn.costsIfLapsed = usable;
-        lapseAfter(turn.wish.length, table, line, turn);
-        limitHold(table, line, turn);
+        lapseLater(table, line, turn);
     }
 
-    /** A writer that validates may find a conflict and leave without a word, and then looks like one that is still at work. */
-    private void limitHold(TableIdentifier table, Line line, Turn turn) {
-        if (turn.wish.holder.revalidates()
-                && turn.endNanos - platform.nanoTime() > LONGEST_HOLD.toNanos()
-                && line.heldAppends() > 0) {
-            lapseAfter(LONGEST_HOLD, table, line, turn);
-        }
-    }
-
-    private void lapseAfter(Duration time, TableIdentifier table, Line line, Turn turn) {
-        turn.endNanos = platform.nanoTime() + time.toNanos();
-        startTimer(turn, time, () -> {
+    private void lapseLater(TableIdentifier table, Line line, Turn turn) {
+        startTimer(turn, turn.wish.length, () -> {
             // Of the strict commits that waited only one could have landed, and it does so now.
             if (turn.costsIfLapsed && line.heldAppends() > 0) {
                 addLapse(table, turn.wish.kind, turn.wish.length);
@@ -364,9 +354,6 @@ final class Lines {
             Line line = lines.get(table);
             if (line != null && entrant.waitsAt(line)) {
                 line.heldCommits.add(entrant);
-                if (line.current != null) {
-                    limitHold(table, line, line.current);
-                }
                 return;
             }
         }
@@ -379,8 +366,11 @@ final class Lines {
     }
 
     private void addLapse(TableIdentifier table, TurnKind kind, Duration stall) {
-        Account account = new Account(table, kind);
-        inDebtUntil.put(account, platform.nanoTime() + debt(account) + kind.debtNanos(stall));
+        kind.debtors().forEach(debtor -> addDebt(new Account(table, debtor), stall));
+    }
+
+    private void addDebt(Account account, Duration stall) {
+        inDebtUntil.put(account, platform.nanoTime() + debt(account) + account.kind.debtNanos(stall));
     }
 
     private long debt(Account account) {

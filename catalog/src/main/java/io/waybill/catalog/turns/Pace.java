@@ -60,8 +60,8 @@ record Pace(Duration need, Standing standing, @Nullable Grant lastTurn) {
     }
 
     TurnKind nextKind(Writer writer) {
-        if (writer.revalidates() && standing == Standing.UNPROVEN) {
-            return TurnKind.UNPROVEN;
+        if (writer.revalidates() && standing != Standing.PROVEN) {
+            return standing == Standing.BEHIND ? TurnKind.BEHIND : TurnKind.UNPROVEN;
         }
         return need.compareTo(LONGEST_SHORT) > 0 ? TurnKind.LONG : TurnKind.SHORT;
     }
