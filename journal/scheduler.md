@@ -5,8 +5,8 @@ three or four. It called refused clients back at 1,000 a second for each core, w
 
 **Now.** `server/scheduler` replaces both lines, the tables' bounds and the semaphore of `limits.changes`. [limits.md](../docs/reference/limits.md#overload) has its rules.
 
-**Bursts no longer collapse, and floods no longer stop other principals' commits. But no scenario of `testing/overload.py` has passed three times running, and most runs failed it.** A burst of twice the capacity kept 87% or more
-while it lasted, and fell below 90% in the backlog's tail. Most floods kept the commits' usual p99 only after 5 to 10 s, and few kept the loads'. A restart of all nodes is no better. The machine was too busy for a finer verdict.
+**Every burst recovered, and with all the parts below no flood stopped another principal's commits. But no scenario of `testing/overload.py` has passed three times running, and most runs failed it.** A burst of twice the capacity mostly kept 87% or more
+while it lasted, and fell below 90% in the backlog's tail. Two runs began far lower. Most floods kept the commits' usual p99 only after 5 to 10 s, and few kept the loads'. A restart of all nodes is no better. The machine was too busy for a finer verdict.
 
 ## The limit
 
@@ -56,6 +56,7 @@ Goodput is the share of the capacity in each 5 s while 2 s of work waited. It ca
 | Twice with TLS (651), as shipped | 99 to 144% | 23% | 60 s; 65 | 11,747 of 55,516 | Void |
 | Twice with TLS (450), as shipped | 99 to 128% | 50% | 50 s; 65 | 5,909 of 38,275 | Fail |
 | The same on 5d526e98, whose commits also cost more | 50 to 67% | 32% | Never | 14,201 of 38,275 | Void |
+| Twice with TLS (450), as shipped, and three loops in each generator process | 70% for 10 s, then 127 to 171% | 114% | 60 s; 65 | 1,056 of 38,275 | Void |
 | The leader is killed at 85%, with TLS (253) | | | 5 s; 15 | 0 | Pass |
 | The leader is frozen for 30 s at 85% (267) | | | 5 s; 15, but 4.5 s in one window after its return | 0 | Fail |
 | All restart (400) | 0 to 2% for 15 s, and 77% at best | | 50 s; 15 | 449 of 13,280 | Fail |
@@ -71,8 +72,12 @@ Bursts of 1.5 and three times, and storage that is five times slower, were not r
 
 ### The loss with TLS
 
-In the last three bursts with TLS, the stock clients' loads fell to under 20 a second, on the old build too. In the run that we took apart, no commit of Waybill's own clients gave up. A node spent 17 to 26% of its core on TLS, and some handshakes
-timed out waiting for the generator. All its stock clients share one event loop in each process, on cores that were over 90% busy. So we infer that the generator's loop falls behind, its requests time out, and each timeout costs both sides a handshake.
+In three bursts with TLS, the stock clients' loads fell to under 20 a second, on the old build too. In the run that we took apart, no commit of Waybill's own clients gave up. A node spent 17 to 26% of its core on TLS, and some handshakes
+timed out waiting for the generator. All its stock clients shared one event loop in each process, on cores that were over 90% busy. So we guessed that the generator's loop falls behind, its requests time out, and each timeout costs both sides a handshake.
+
+**One run bears that out.** With three loops in each generator process and the same nodes, handshakes fell from 14% of a node's core to 2.5%, loads went on at 200 to 600 a second, and 1,056 commits gave up where 5,909 had.
+The generator now has those loops with TLS. This may also be the loss that [the accept queue](accept-queue.md) showed, whose runs had the same single loop, but we did not repeat those.
+The first 10 s of that run landed only 70%. We suspect the connections that clients open while their requests wait out a line's first 2 s.
 
 ### Floods
 

@@ -38,7 +38,10 @@ public final class Clients implements AutoCloseable {
     private @Nullable URI gateway;
 
     public Clients(Target target) {
-        int loops = Math.clamp(Runtime.getRuntime().availableProcessors() / 16, 1, 4);
+        // A loop that falls behind with handshakes times its own requests out, and so needs more
+        // (journal/scheduler.md).
+        int coresPerLoop = "https".equals(target.uris().getFirst().getScheme()) ? 2 : 16;
+        int loops = Math.clamp(Runtime.getRuntime().availableProcessors() / coresPerLoop, 1, 4);
         // By default Jackson keeps its buffers with the thread, and each operation has a new one.
         JsonUtil.factory().setRecyclerPool(JsonRecyclerPools.sharedConcurrentDequePool());
         this.target = target;
