@@ -22,6 +22,31 @@ A managed table was expired but never compacted. A team had to host, schedule an
 
 [Yielding](yielding.md) has its own entry.
 
+## Measured
+
+All on a shared machine with a load of 50 to 215, on slow storage, so the times are noisy. Upkeep had four threads and the Spark job `local[4]`. Both include the JVM's start.
+
+| Backlog | Upkeep: wall / CPU | The Spark job |
+| --- | --- | --- |
+| 300 small files, two runs | 7 s / 15 s, and 16 s / 14 s | 23 s / 50 s, and 49 s / 47 s |
+| 5,000 small files, one run | 14 s / 37 s | 56 s / 92 s |
+| 104 files of 322 MB in all, one run | 26 s / 50 s | 31 s / 78 s |
+
+An idle process holds 146 MB.
+
+**[The soak](../docs/internals/testing.md#the-soak) has not passed yet.** Its one whole run took 16 minutes, with `soak.nap-seconds=40`, at a load of 50 to 100.
+
+| Figure | Minutes 8 to 12 | Minutes 12 to 16 |
+| --- | --- | --- |
+| Commits' p99 | 261 ms | 227 ms |
+| A selective Trino query | 9.9 s | 8.5 s |
+| Live files | 7,014 | 6,210 |
+| Storage | 319 MB | **442 MB** |
+
+- Storage only grew, because the soak's cluster kept restore points for the default hour. It now keeps them for a minute, but no run has yet shown flat storage.
+- Seven of nine stock statements landed, and all four through our client. The two that failed were Spark's MERGEs of 114 s and 122 s, which could no longer find their first snapshot, as happens to a statement longer than the window of 90 s. The five stock ones of under a minute all landed, which is too few to show 19 in 20.
+- The query is flat but slow, beside thousands of small files. They reached 15,600 after the owner's first kill, when upkeep did not commit for four minutes.
+
 ## What went wrong
 
 - **Reading a file back cannot see a misreading.** A tester, a model, imported a column of unsigned 32-bit numbers. Iceberg's reader gave 3,000,000,000 as a negative number, and upkeep stored that for good.

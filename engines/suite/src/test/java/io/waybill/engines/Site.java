@@ -16,6 +16,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.iceberg.catalog.TableIdentifier;
@@ -38,12 +39,12 @@ record Site(LocalCluster cluster, Map<String, String> storage, URI stockUri) {
     }
 
     static Site start(Backend backend) throws IOException {
-        return start(backend, true);
+        return start(backend, ClusterPlan::brief);
     }
 
-    static Site start(Backend backend, boolean isBrief) throws IOException {
-        ClusterPlan usual = LocalCluster.in(Checkout.workDirectory("cluster"));
-        ClusterPlan plan = (isBrief ? usual.brief() : usual).jvmOptions("-Xmx1g");
+    static Site start(Backend backend, UnaryOperator<ClusterPlan> adjust) throws IOException {
+        ClusterPlan plan =
+                adjust.apply(LocalCluster.in(Checkout.workDirectory("cluster"))).jvmOptions("-Xmx1g");
         Map<String, String> minio = backend == Backend.MINIO
                 ? Minio.start(Checkout.workDirectory("minio")).clientProperties()
                 : Map.of();

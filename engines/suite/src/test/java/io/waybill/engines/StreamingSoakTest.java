@@ -78,7 +78,9 @@ class StreamingSoakTest {
 
     @Test
     void aStreamingTableKeepsItsRowsAndStaysFlat() throws Exception {
-        Site site = Site.start(Site.Backend.BLOB_SERVICE, !IS_SOAK);
+        // By default, restore points would keep every file for an hour.
+        Site site = Site.start(
+                Site.Backend.BLOB_SERVICE, plan -> IS_SOAK ? plan.config("archive.retention", "1m") : plan.brief());
         cluster = processes.add(site.cluster());
         var stock = processes.start(() -> Engine.spark(site, Client.STOCK));
         var ours = processes.start(() -> Engine.spark(site, Client.WAYBILL));
