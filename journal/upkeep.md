@@ -34,7 +34,7 @@ All on a shared machine with a load of 50 to 215, on slow storage, so the times 
 
 An idle process holds 146 MB.
 
-**[The soak](../docs/internals/testing.md#the-soak) has not passed yet.** Its one whole run took 16 minutes, with `soak.nap-seconds=40`, at a load of 50 to 100.
+**[The soak](../docs/internals/testing.md#the-soak) has not passed yet.** Its one whole run took 16 minutes, with `soak.nap-seconds=40`, at a load of 50 to 100. Spark and Trino then read the model's 290,407 rows, after four kills.
 
 | Figure | Minutes 8 to 12 | Minutes 12 to 16 |
 | --- | --- | --- |
