@@ -114,10 +114,16 @@ public final class PromiseCheck {
         BiConsumer<Breach, String> report =
                 (breach, detail) -> breaches.add(breach, layout.name(table) + ": " + detail);
         StaleLoads.find(deeds, skew.toNanos() / 1000, detail -> report.accept(Breach.STALE_LOAD, detail));
-        BaseTable shown = open(table, reader);
+        BaseTable shown;
+        BaseTable all;
+        // A commit whose writer gave up may still land between the two loads, and they then show two versions.
+        do {
+            shown = open(table, reader);
+            all = shown.properties().containsKey("waybill.history.partial") ? open(table, historian) : shown;
+        } while (lastSequenceOf(all) > lastSequenceOf(shown)
+                && lastSequenceOf(all) <= lastSequenceOf(open(table, reader)));
         try {
-            FinalTable whole = FinalTable.read(
-                    shown.properties().containsKey("waybill.history.partial") ? open(table, historian) : shown);
+            FinalTable whole = FinalTable.read(all);
             if (!whole.beginsLike(shown)) {
                 report.accept(Breach.FORKED_HISTORY, "the window does not show the newest part of the history");
             }
@@ -133,6 +139,10 @@ public final class PromiseCheck {
         } catch (NotFoundException e) {
             report.accept(Breach.MISSING_FILE, String.valueOf(e.getMessage()));
         }
+    }
+
+    private static long lastSequenceOf(BaseTable table) {
+        return table.operations().current().lastSequenceNumber();
     }
 
     private BaseTable open(int table, Client client) {
