@@ -39,7 +39,7 @@ final class SoundRequests {
             {"name": "v", "schema": %s, "view-version": %s, "properties": {"version.history.num-entries": "5"}}""".formatted(SCHEMA, VERSION);
     private static final String APPEND = """
             {"branch": "main", "snapshot-id": 5, "base-snapshot-id": $HEAD, "schema-id": 0, "data-files": [$FILE],
-             "bounds-encoding": "hex", "writer": {"name": "w", "sequence": 1}, "summary": {"deleted-records": "0"},
+             "writer": {"name": "w", "sequence": 1}, "summary": {"deleted-records": "0"},
              "requirements": [{"type": "assert-table-uuid", "uuid": "$UUID"}]}""";
 
     /** Each list of updates makes one commit to the table. */
@@ -74,6 +74,8 @@ final class SoundRequests {
     /** @param file written for the table, and not yet in it */
     static List<Post> of(String namespace, Table table, DataFile file) {
         String snapshot = Commit.appendTo(table, file).body();
+        String entry = "{\"bounds-encoding\": \"hex\", "
+                + ContentFileParser.toJson(file, table.spec()).substring(1);
         List<Post> posts = new ArrayList<>(List.of(
                 new Post("$IN/tables/t", snapshot),
                 new Post("$IN/tables/t/append", APPEND),
@@ -124,7 +126,7 @@ final class SoundRequests {
                                         "$HEAD",
                                         Long.toString(table.currentSnapshot().snapshotId()))
                                 .replace("$PATH", file.location())
-                                .replace("$FILE", ContentFileParser.toJson(file, table.spec()))))
+                                .replace("$FILE", entry)))
                 .toList();
     }
 

@@ -113,7 +113,7 @@ class WarehouseIsolationTest {
                     .isEqualTo(200);
             DataFile file = Lake.file(table);
             SoundRequests.Post post = SoundRequests.of(namespace, table, file).get(i);
-            String body = post.body().replace("\"bounds-encoding\": \"hex\",", "");
+            String body = post.body();
 
             Rest.Answer elsewhere = admin.post(ads.path(post.path()), body);
             Rest.Answer inFirst = admin.post("/v1/" + post.path(), body);
