@@ -93,6 +93,8 @@ Another principal's `wrk` on 3,000 connections, each of which asks again at once
 | Creates | With holding back | All | 4.7, 2.5, then 1.0 to 1.6 | 1.2 to 4.5 |
 | Listings of 20,000 | With the allowance and yields, twice | **A tenth, and less** | Full collections or 1.6 GB of heap, and elections | |
 | Listings of 20,000 | With reserved memory, rests by real time and eight a core | All | 1.1, then 0.7 to 1.0 | 1.7, then 0.12 to 0.17 |
+| Commits | As shipped | All | 0.9 to 1.8 | 0.2 to 2.7 |
+| Creates | As shipped | All | 0.7 to 1.1 | 0.15 to 0.53 |
 
 - **Turns to start are not enough.** A commit is cheap to start, and most of its work comes after storage and the log, in waves. The flood had all 3,000 in service, and room opened for nobody. Hence the allowance.
 - **Refusals are work that no scheduler orders.** At 950 a second they took about a third of a core, by our reading of a profile, in HTTP, the audit log and forwarding. A closed loop sends fewer only if it is answered later. Hence holding back.
