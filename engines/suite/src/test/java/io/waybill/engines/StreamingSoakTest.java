@@ -88,6 +88,8 @@ class StreamingSoakTest {
         String uris = cluster.uris().stream().map(URI::toString).collect(Collectors.joining(","));
         WaybillCatalog catalog = processes.add(WaybillCatalog.builder().build("orders", Map.of("uri", uris)));
         TableIdentifier name = nameAwayFromTheFirstNode();
+        // A history comes by a restore, during which no engine could connect.
+        CompletableFuture.allOf(stock, ours, trino).join();
         Orders orders = processes.add(create(catalog, name));
         List<Statements> engines = List.of(
                 new Statements("spark", stock.join(), name.toString(), 0, orders),
