@@ -67,10 +67,12 @@ The final turns, at `7673147b`, ran only on the crowded machine, once each and w
 | 36 stock INSERTs beside 15 deletes a second, where the first design (`9619d76f`) lost about 500 | 0 | 2.4 |
 | `strict-beside-appends.json`, with the limit of a second that was later taken back | 0. Under 0.05 overwrites a second landed, and the rest had become invalid | 1.4 |
 
+Once that machine was calm, three nodes on twelve of its cores at `ab1ffbc7` landed all 60 appends a second of `hot-engines.json --defaults`, in one run. Nobody gave up, and the worst group's p99 was 861 ms. So the 3.1 s were the crowding's.
+
 The generator needed a fix first. Its Flink stand-ins took 1,021 sinks each in rotation, and a window reaches back to every sink's last commit. So nothing was ever hidden, and a commit's replies came to 428 KB, against 210 now.
 
 One earlier run on the crowded machine, at a load of 200, reported that the window did not show the newest history. It had seven elections, and requests were still queued when the check began. That check compares two loads, so a commit
-that lands between them fails it. That is the likely cause, and was not confirmed.
+that lands between them fails it. That is the likely cause, and was not confirmed. The check now loads both again if the table has moved.
 
 ## An abandoned turn
 
