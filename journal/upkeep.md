@@ -46,7 +46,7 @@ An idle process holds 146 MB.
 - Storage only grew, because the soak's cluster kept restore points for the default hour. It now keeps them for a minute, but no run has yet shown flat storage.
 - Seven of nine stock statements landed, and all four through our client. The two that failed were Spark's MERGEs of 114 s and 122 s, which could no longer find their first snapshot, as happens to a statement longer than the window of 90 s. The five stock ones of under a minute all landed, which is too few to show 19 in 20.
 - The query is flat but slow, beside thousands of small files. They reached 15,600 after the owner's first kill, when upkeep did not commit for four minutes.
-- With `soak.history=200000`, the first two statements failed. The table's newest snapshots were dated over a minute ahead, so the window had only 200, and Trino found the snapshot log unsorted. The cause is not yet known.
+- With `soak.history=200000`, the first two statements failed. The table's newest snapshots were dated over a minute ahead, so the window had only 200, and Trino found the snapshot log unsorted. The likely cause is `LongHistories`: its snapshots follow a real one of today, so each is moved to a millisecond after its parent.
 
 ## What went wrong
 
