@@ -7,3 +7,9 @@
 - **Rejected:** taking a large call's success for an echo. It speaks for one direction only.
 - **Cost:** a link that carries no large message shows a wrong MTU after up to 30 s, where it was 1 s.
 - **Test:** `PartialCutTest.anIdleNodeLeavesANarrowLinkFree`. It measures the cause, and does not narrow a link.
+
+## No margin
+
+`anIdleNodeLeavesANarrowLinkFree` later failed twice, with 603 and 604 KB against its limit of 600. We first blamed a busy machine, but the second time was on a quiet one.
+A count of frames showed that an idle follower sent 7.6 KB a second, and over half of that was still surveys. Its start took 97 KB and each round of full echoes 40 KB, so the test passed only if the second such round fell after its end.
+A node that has no doubts now surveys every 300 ms, where it did every 200. The test is unchanged.

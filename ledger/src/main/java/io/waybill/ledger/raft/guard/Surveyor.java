@@ -41,7 +41,7 @@ public final class Surveyor {
     private final KnownHosts hosts;
     private final StorageClock storageClock;
     private final RateLimiter complaints = RateLimiter.create(1.0 / 30);
-    private boolean rests;
+    private int skipped;
 
     public Surveyor(
             RaftConfig config,
@@ -99,13 +99,14 @@ public final class Surveyor {
         });
     }
 
-    /** Skips every second call while nothing is in doubt, since surveys are most of what an idle node sends. */
+    /** Skips two calls in three while nothing is in doubt, since surveys are most of what an idle node sends. */
     public void look() {
         Roster roster = engine.refreshRoster();
-        rests = !rests && guard.isTrusted() && clock.isSet() && clock.isConfirmed() && !leaps.hasLeapt();
-        if (rests) {
+        if (skipped < 2 && guard.isTrusted() && clock.isSet() && clock.isConfirmed() && !leaps.hasLeapt()) {
+            skipped++;
             return;
         }
+        skipped = 0;
         Set<Member> asked = new HashSet<>(roster.voters());
         if (!guard.isTrusted()) {
             asked.addAll(guard.voters());
