@@ -118,6 +118,36 @@ class WarehouseRestoreTest {
     }
 
     @Test
+    void aWarehouseThatWasDroppedSinceTheBackupComesBackWithoutItsGrants() throws IOException {
+        String backup = cluster.admin()
+                .post("/v1/admin/backups", Map.of("name", "before"))
+                .get("directory")
+                .asText();
+        try (RESTCatalog catalog = open()) {
+            catalog.dropTable(Team.TABLE, false);
+        }
+        assertThat(Operator.waybill(
+                                "warehouse",
+                                "drop",
+                                "sales",
+                                "--uri",
+                                cluster.uris().getFirst(),
+                                "--credential",
+                                "admin:" + SECRET)
+                        .err())
+                .isEmpty();
+        cluster.nodes().forEach(LocalService::wipe);
+
+        Operator.waybill("backup", "restore", backup, "--halt-running", "--config", dir.resolve("n1.properties"));
+        NodeClient sales = cluster.start().admin().in("sales");
+
+        assertThat(sales.get("/v1/admin/grants").get("grants")).isEmpty();
+        sales.post("/v1/admin/grants", Map.of("principal", "sales/etl", "level", "admin", "namespace", List.of()));
+        cluster.admin().post("/v1/admin/takeover", Map.of());
+        assertTakesACommit(1);
+    }
+
+    @Test
     void nodesThatHaveLostTheKeySaySoAndServeAgainOnceTheSecretIsSetAnew() throws IOException {
         cluster.stop();
         cluster = plan().config("secrets.keys", "n".repeat(32)).start();

@@ -8,8 +8,11 @@ import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.waybill.catalog.Principal;
 import io.waybill.catalog.keys.Transaction;
+import io.waybill.catalog.warehouses.WarehouseRow;
+import io.waybill.catalog.warehouses.WarehouseRows;
 import io.waybill.ledger.Edit;
 import io.waybill.ledger.Gap;
+import io.waybill.ledger.KeyTag;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Takeover;
@@ -42,7 +45,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Tells a restored cluster, and a node that is cut off, of access that was taken away. The revocations of each grant,
- * membership, secret and principal are numbered in the ledger, and each is first noted in the warehouse. A notice says nothing else,
+ * membership, secret, principal and warehouse are numbered in the ledger, and each is first noted in the warehouse. A notice says nothing else,
  * so whoever forges one gains no access.
  *
  * <p>Until a takeover, a restored cluster and the old one may both write a notice of the same number, and then neither
@@ -73,6 +76,11 @@ final class Revocations {
         List<byte[]> subjects = new ArrayList<>(List.of(RuleRows.key(grant)));
         subjects.addAll(levelsAbove(Grant.Level.READ, grant));
         return subjects;
+    }
+
+    /** All grants and groups of a warehouse, which its drop takes away at once. */
+    static byte[] subjectOf(WarehouseRow warehouse) {
+        return KeyTag.WAREHOUSE.key().fixed(warehouse.id().value()).pack();
     }
 
     /** The subjects that a grant loses when it is lowered to a level. */
@@ -235,7 +243,7 @@ final class Revocations {
     }
 
     /** Removals come last, since they outweigh a new secret. */
-    private static List<Subject> subjects(Rules rules) {
+    private List<Subject> subjects(Rules rules) {
         List<Subject> subjects = ofGrants(rules, Revocations::subjectsOf);
         for (Account account : rules.accounts().values()) {
             Account locked = account.with(Tokens.hash(UUID.randomUUID().toString()));
@@ -248,6 +256,12 @@ final class Revocations {
                     "the place of %s in %s".formatted(membership.member(), membership.group()),
                     List.of(membership.delete())));
         }
+        WarehouseRows.all(ledger.rows()).stream()
+                .filter(warehouse -> !warehouse.isDropped())
+                .forEach(warehouse -> subjects.add(new Subject(
+                        subjectOf(warehouse),
+                        "all access to the warehouse " + warehouse.name(),
+                        RuleRows.closure(warehouse, rules))));
         rules.names()
                 .forEach(name -> subjects.add(new Subject(
                         RuleRows.grantsOf(name).pack(), "the principal " + name, RuleRows.removal(name, rules))));

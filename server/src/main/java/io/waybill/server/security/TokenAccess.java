@@ -104,7 +104,7 @@ public final class TokenAccess implements AccessControl {
 
     @Override
     public CompletableFuture<Boolean> shows(WarehouseId warehouse, Principal principal) {
-        Function<Rules, Boolean> shows = current -> new WarehouseAccess(current).shows(warehouse, principal);
+        Function<Rules, Boolean> shows = current -> new WarehouseAccess(current, null).shows(warehouse, principal);
         // To say no takes current rules.
         return rules.check(shows)
                 .thenCompose(
@@ -113,7 +113,7 @@ public final class TokenAccess implements AccessControl {
 
     @Override
     public WarehouseAccess toWarehouses() {
-        return new WarehouseAccess(Parallel.await(rules.current()));
+        return new WarehouseAccess(Parallel.await(rules.current()), rules.revocations());
     }
 
     /** Records that the cluster has authentication, so that no node can serve it without. */

@@ -18,12 +18,14 @@ public final class WarehouseAccess {
     public static final Duration TIME_TO_SPREAD = RuleBook.MAX_AGE;
 
     /** On a cluster without authentication. */
-    static final WarehouseAccess OPEN = new WarehouseAccess(null);
+    static final WarehouseAccess OPEN = new WarehouseAccess(null, null);
 
     private final @Nullable Rules rules;
+    private final @Nullable Revocations revocations;
 
-    WarehouseAccess(@Nullable Rules rules) {
+    WarehouseAccess(@Nullable Rules rules, @Nullable Revocations revocations) {
         this.rules = rules;
+        this.revocations = revocations;
     }
 
     /** Whether a principal has any grant in it. */
@@ -44,7 +46,10 @@ public final class WarehouseAccess {
     }
 
     /** Ends the grants and groups of a warehouse that is being dropped, so that none passes to the next of its name. */
-    public static void close(WarehouseRow warehouse, Transaction transaction) {
+    public void close(WarehouseRow warehouse, Transaction transaction) {
+        if (revocations != null) {
+            revocations.note(transaction, Revocations.subjectOf(warehouse));
+        }
         edit(transaction, RuleRows.closure(warehouse, rulesIn(transaction)));
     }
 

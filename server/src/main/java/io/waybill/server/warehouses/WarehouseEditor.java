@@ -130,10 +130,11 @@ public record WarehouseEditor(
                 return false;
             }
             WarehouseRows.drop(transaction, row, ledger.now() + ledger.possibleLagMillis());
-            WarehouseAccess.close(row, transaction);
+            rules.close(row, transaction);
             return true;
         });
         Uninterruptibles.sleepUninterruptibly(WarehouseAccess.TIME_TO_SPREAD);
+        Parallel.await(ledger.archived());
     }
 
     /** Removes what is left of the warehouses that were dropped over a day ago. It touches no file. */
