@@ -316,6 +316,7 @@ final class Replication implements AutoCloseable {
         started = true;
         every(Duration.ofMillis(100), surveyor::look);
         every(Duration.ofMillis(100), upkeep::tend);
+        every(Duration.ofMillis(500), engine::renewAbandonedOffers);
         every(PULSE.multipliedBy(2), vouching::tend);
         every(
                 Duration.ofMillis(100),

@@ -20,6 +20,7 @@ import java.lang.reflect.Field;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 
@@ -85,6 +86,21 @@ record Connection(String to, Lane lane, Channel channel) {
             }
             return false;
         });
+    }
+
+    /** Keeps back the next request on a topic. The result then holds what sends it after all. */
+    CompletableFuture<Runnable> holdNext(Topic topic) {
+        CompletableFuture<Runnable> held = new CompletableFuture<>();
+        channel.pipeline().addLast(new ChannelDuplexHandler() {
+            @Override
+            public void write(ChannelHandlerContext context, Object frame, ChannelPromise written) {
+                boolean matches = reach(topic, "code").equals(((Frame) frame).code());
+                var _ = matches && held.complete(() -> context.writeAndFlush(frame))
+                        ? written.setSuccess()
+                        : context.write(frame, written);
+            }
+        });
+        return held;
     }
 
     void loseRequests() {

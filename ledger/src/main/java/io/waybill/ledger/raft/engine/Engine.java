@@ -26,6 +26,7 @@ import com.alipay.sofa.jraft.storage.LogManager;
 import com.alipay.sofa.jraft.storage.LogStorage;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotExecutorImpl;
 import com.alipay.sofa.jraft.util.RepeatedTimer;
+import com.alipay.sofa.jraft.util.ThreadId;
 import com.alipay.sofa.jraft.util.ThreadPoolsFactory;
 import com.alipay.sofa.jraft.util.Utils;
 import com.google.common.collect.Comparators;
@@ -284,6 +285,16 @@ public final class Engine implements AutoCloseable {
         boolean leads = node.getNodeState() == State.STATE_LEADER || node.getNodeState() == State.STATE_TRANSFERRING;
         if (leads && (members.contains(peer) || members.containsLearner(peer))) {
             REPLICATORS.get(node).addReplicator(peer); // a ballot passes over the answers of a non-voter
+        }
+    }
+
+    /** Does nothing unless this node leads. */
+    public void renewAbandonedOffers() {
+        for (Member member : roster.all()) {
+            ThreadId sender = REPLICATORS.get(node).getReplicator(Peers.peer(member));
+            if (sender != null) {
+                AbandonedOffers.renew(sender, firstIndex());
+            }
         }
     }
 
