@@ -73,6 +73,11 @@ final class Attendance implements AutoCloseable {
         hand("machine-" + machine + ".json");
     }
 
+    void hand(String name, Object json) throws IOException, InterruptedException {
+        folder().replace(name, json);
+        hand(name);
+    }
+
     void hand(String name) throws IOException, InterruptedException {
         Path file = scratch.path().resolve(name);
         // Read whole, since progress is replaced while it is on its way.
@@ -89,7 +94,8 @@ final class Attendance implements AutoCloseable {
         scratch.close();
     }
 
-    private void await(String name) throws IOException, InterruptedException {
+    /** Copies a file from the meeting, once that has it. */
+    void await(String name) throws IOException, InterruptedException {
         HttpResponse<byte[]> reply = send(request(name));
         while (reply.statusCode() == 404) {
             Thread.sleep(POLL);

@@ -12,6 +12,7 @@ import io.waybill.harness.bench.report.ClusterRecord;
 import io.waybill.harness.bench.report.Outage;
 import io.waybill.harness.bench.setup.Warehouse;
 import io.waybill.harness.bench.worker.RunClock;
+import io.waybill.harness.bench.workload.Part;
 import io.waybill.harness.bench.workload.Rehearsal;
 import io.waybill.harness.bench.workload.Run;
 import io.waybill.harness.bench.workload.Workload;
@@ -20,7 +21,6 @@ import io.waybill.server.http.CarrierWatchdog;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -41,12 +41,6 @@ import picocli.CommandLine.Parameters;
         description = "Run a workload, check the promises and report.",
         subcommands = {WorkCommand.class, WatchCommand.class, ReportCommand.class})
 public final class BenchCommand implements Callable<Integer> {
-    /** Processes on one machine differ only in when they read its clock. */
-    private static final Duration LOCAL_SKEW = Duration.ofMillis(2);
-
-    /** Those on others set their clocks by the meeting's, and then drift. */
-    private static final Duration MEETING_SKEW = Duration.ofMillis(50);
-
     @Parameters(paramLabel = "WORKLOAD", arity = "0..1", description = "A workload file, such as workloads/peak.json.")
     @Nullable
     Path file;
@@ -101,6 +95,14 @@ public final class BenchCommand implements Callable<Integer> {
     Path prepareOnly;
 
     @Option(
+            names = "--reuse",
+            paramLabel = "NAMESPACE",
+            description =
+                    "Runs on the tables that an earlier run has left in this namespace, and creates any that are missing.")
+    @Nullable
+    String reuse;
+
+    @Option(
             names = "--rehearse",
             paramLabel = "SECONDS",
             description = "How long to warm the JVMs up on other tables first. Default: 10 to 40, by the load.")
@@ -127,9 +129,13 @@ public final class BenchCommand implements Callable<Integer> {
                 rehearse != null ? rehearse : Rehearsal.defaultSeconds(workload),
                 uris.isEmpty(),
                 meet != null,
+                reuse,
                 System.currentTimeMillis());
         if (prepareOnly != null) {
-            new RunFolder(prepareOnly).save(preparation.on(uris, properties));
+            RunFolder folder = new RunFolder(prepareOnly);
+            folder.save(preparation.on(uris, properties));
+            new Keeper(folder, Part.WHOLE).setUp(new Tracker("set up"));
+            Warehouse.beginDelay(folder.run());
             Console.say("Copy " + prepareOnly + " to each machine, and run `waybill bench work` there.");
             return 0;
         }
@@ -139,7 +145,6 @@ public final class BenchCommand implements Callable<Integer> {
         try (var _ = new CarrierWatchdog();
                 Scratch scratch = own.scratch()) {
             RunFolder folder = new RunFolder(scratch.path().resolve("run"));
-            ClusterRecord cluster;
             try (Participants all = meet != null
                     ? new Meeting(folder, count, meet)
                     : new Workers(folder, count, workerOptions, inFlight.limit)) {
@@ -147,9 +152,10 @@ public final class BenchCommand implements Callable<Integer> {
                         uris.isEmpty() ? own.start(scratch, preparation, properties) : preparation.on(uris, properties);
                 scratch.onClose(() -> Warehouse.endDelay(run));
                 folder.save(run);
-                cluster = drive(run, all);
+                all.setUp();
+                Warehouse.beginDelay(run);
+                return verdict.deliver(folder, drive(run, all), all::check);
             }
-            return verdict.deliver(folder, cluster, meet != null ? MEETING_SKEW : LOCAL_SKEW);
         }
     }
 
@@ -194,6 +200,9 @@ public final class BenchCommand implements Callable<Integer> {
         }
         if (prepareOnly != null && uris.isEmpty()) {
             throw new Failure.Usage("--prepare needs --uri.");
+        }
+        if (reuse != null && (uris.isEmpty() || prepareOnly != null)) {
+            throw new Failure.Usage("--reuse needs --uri, and no --prepare.");
         }
         if (meet != null && (uris.isEmpty() || processes == 0 || prepareOnly != null)) {
             throw new Failure.Usage("--meet needs --uri and --processes, and no --prepare.");

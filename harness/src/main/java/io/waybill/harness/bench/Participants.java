@@ -1,11 +1,13 @@
 package io.waybill.harness.bench;
 
+import io.waybill.harness.bench.check.PromiseCheck;
 import io.waybill.harness.bench.log.Progress;
 import io.waybill.harness.bench.log.RunFolder;
 import io.waybill.harness.bench.worker.RunClock;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /** The processes that take part in a run. They and the one that leads it meet in the run's folder. */
@@ -20,8 +22,14 @@ abstract class Participants implements AutoCloseable {
         this.shards = shards;
     }
 
+    /** Returns once the tables are there. */
+    abstract void setUp() throws IOException, InterruptedException;
+
+    /** What was found in each part of the tables, once all have finished. */
+    abstract List<PromiseCheck.Found> check() throws IOException, InterruptedException;
+
     /** Returns once all are ready, with how long they need to hear of the start. */
-    abstract Duration gather() throws InterruptedException;
+    abstract Duration gather() throws IOException, InterruptedException;
 
     abstract boolean anyRunning() throws InterruptedException;
 

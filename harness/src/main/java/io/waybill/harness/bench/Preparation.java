@@ -1,5 +1,6 @@
 package io.waybill.harness.bench;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.waybill.cli.Failure;
 import io.waybill.cli.LocalCluster;
 import io.waybill.harness.bench.client.Clients;
@@ -16,6 +17,7 @@ import io.waybill.harness.bench.workload.Operation;
 import io.waybill.harness.bench.workload.Rehearsal;
 import io.waybill.harness.bench.workload.Run;
 import io.waybill.harness.bench.workload.Run.Target;
+import io.waybill.harness.bench.workload.Schedule;
 import io.waybill.harness.bench.workload.Workload;
 import io.waybill.harness.bench.workload.Workload.BlobLatency;
 import java.io.IOException;
@@ -24,14 +26,17 @@ import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
+import java.util.function.Supplier;
+import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.io.FileIO;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sets a catalog up for a workload, and notes what of the workload it cannot be given.
+ * Sets a catalog up for a workload, all but its tables, and notes what of the workload it cannot be given.
  *
  * @param ownCluster whether the generator controls the catalog's processes and disks
  * @param operated whether an operator applies the faults
+ * @param reused the namespace of an earlier run, whose tables this one takes
  */
 record Preparation(
         String name,
@@ -40,7 +45,14 @@ record Preparation(
         double rehearsalSeconds,
         boolean ownCluster,
         boolean operated,
+        @Nullable String reused,
         long nowMillis) {
+    private static final String PREFIX = "bench_";
+    private static final String FINGERPRINT = "bench.tables";
+
+    /** No group is as fast, so a run's numbers lie above those of all earlier ones. */
+    private static final long OPERATIONS_PER_MILLI = 1000;
+
     /** The first step, on a cluster that has not started yet. */
     void loadKeys(LocalCluster cluster) throws IOException {
         if (loadsKeys()) {
@@ -50,42 +62,95 @@ record Preparation(
     }
 
     Run on(List<URI> uris, Map<String, String> properties) {
-        try (Clients clients = new Clients(new Target(uris, false, properties))) {
-            clients.requireAnswer();
-            List<Session> sessions = IntStream.range(0, 2 * uris.size())
-                    .mapToObj(clients::session)
-                    .toList();
-            boolean waybill = sessions.getFirst().get("v1/nodes").has("nodes");
-
-            String namespace = namespace();
-            Warehouse warehouse = Warehouse.discover(sessions.getFirst(), namespace);
-            List<String> notes = notes(waybill);
-            Target target = new Target(
-                    uris, waybill, properties, tokens(uris, waybill ? properties.get("token") : null, notes));
-            Run run = new Run(
-                    name,
-                    workload,
-                    mode,
-                    target,
-                    namespace,
-                    warehouse.root(),
-                    warehouse.storage(),
-                    loadsKeys() ? nowMillis : 0,
-                    operated,
-                    notes,
-                    rehearsal(target, rehearsalNamespace(), sessions));
-            Console.say("Creating %,d tables in the namespace %s".formatted(workload.tableCount(), namespace));
-            Tables.create(run, sessions);
-            if (!workload.blobLatency().equals(BlobLatency.NONE) && !warehouse.delay(workload.blobLatency())) {
-                notes.add("The storage is not Waybill's blob service, so blob_latency_ms was not applied.");
+        return failClearly(() -> {
+            try (Clients clients = new Clients(new Target(uris, false, properties))) {
+                clients.requireAnswer();
+                return on(uris, properties, clients.sessionsWithEachNode());
             }
-            notes.forEach(Console::say);
-            return run;
+        });
+    }
+
+    static <T> T failClearly(Supplier<T> step) {
+        try {
+            return step.get();
         } catch (IllegalStateException | UncheckedIOException e) {
             throw new Failure("Set-up failed. " + e.getMessage(), e);
         } catch (Interruption.GaveUp e) {
             throw new Failure("Set-up failed. The catalog has given no final answer for 30 s: " + e.getMessage(), e);
         }
+    }
+
+    private Run on(List<URI> uris, Map<String, String> properties, List<Session> sessions) {
+        Session session = sessions.getFirst();
+        boolean waybill = session.get("v1/nodes").has("nodes");
+        String namespace = namespace();
+        long firstOperation = firstOperation();
+        Warehouse warehouse =
+                reused == null ? Warehouse.discover(session, namespace) : Warehouse.rediscover(session, namespace);
+        List<String> notes = notes(waybill);
+        if (!workload.blobLatency().equals(BlobLatency.NONE)
+                && Warehouse.blobServices(warehouse.storage()).isEmpty()) {
+            notes.add("The storage is not Waybill's blob service, so blob_latency_ms was not applied.");
+        }
+        Target target =
+                new Target(uris, waybill, properties, tokens(uris, waybill ? properties.get("token") : null, notes));
+        Run run = new Run(
+                name,
+                workload,
+                mode,
+                target,
+                namespace,
+                warehouse.root(),
+                warehouse.storage(),
+                loadsKeys() ? nowMillis : 0,
+                firstOperation,
+                operated,
+                notes,
+                rehearsal(target, rehearsalNamespace(), sessions));
+        // A run that was killed has left its delay on.
+        Warehouse.endDelay(run);
+        if (reused == null) {
+            createShared(run, session);
+        } else {
+            requireSameTables(run, session);
+        }
+        Console.say("%s %,d tables in the namespace %s"
+                .formatted(reused == null ? "Creating" : "Reading", workload.tableCount(), namespace));
+        notes.forEach(Console::say);
+        return run;
+    }
+
+    private static void createShared(Run run, Session session) {
+        try (FileIO io = run.openStorage()) {
+            new Tables(run, run.layout(), io).createShared(session);
+        }
+        if (run.target().waybill()) {
+            session.create(
+                    session.paths().namespaceProperties(Namespace.of(run.namespace())),
+                    Map.of("updates", Map.of(FINGERPRINT, run.tablesFingerprint())));
+        }
+    }
+
+    private static void requireSameTables(Run run, Session session) {
+        JsonNode namespace = session.get(session.paths().namespace(Namespace.of(run.namespace())));
+        if (!namespace.path("properties").path(FINGERPRINT).asText().equals(run.tablesFingerprint())) {
+            throw new Failure(
+                    "The tables in " + run.namespace() + " are not this workload's. Reuse takes Waybill, and the same"
+                            + " seed, tables, --scale, --strict, --defaults and --table-property.");
+        }
+    }
+
+    private long firstOperation() {
+        if (reused == null) {
+            return 0;
+        }
+        long ageMillis = reused.matches(PREFIX + "[0-9a-z]{1,9}")
+                ? nowMillis - Long.parseLong(reused.substring(PREFIX.length()), Character.MAX_RADIX)
+                : 0;
+        if (ageMillis <= 0 || ageMillis * OPERATIONS_PER_MILLI > Schedule.OPERATIONS_PER_GROUP * 0.9) {
+            throw new Failure.Usage("--reuse takes the namespace that a run of the last ten days has printed.");
+        }
+        return ageMillis * OPERATIONS_PER_MILLI;
     }
 
     private Map<String, String> tokens(List<URI> uris, @Nullable String adminToken, List<String> notes) {
@@ -97,13 +162,13 @@ record Preparation(
             return Map.of();
         }
         // A catalog that is not the run's own may have principals of these names.
-        String prefix = ownCluster ? "" : namespace() + ".";
+        String prefix = ownCluster ? "" : ownName() + ".";
         return new Principals(uris, adminToken)
                 .add(prefix, workload.principals(), List.of(namespace(), rehearsalNamespace()));
     }
 
     private String rehearsalNamespace() {
-        return namespace() + "_rehearsal";
+        return ownName() + "_rehearsal";
     }
 
     private @Nullable Run rehearsal(Target target, String namespace, List<Session> sessions) {
@@ -120,6 +185,7 @@ record Preparation(
                 warehouse.root(),
                 warehouse.storage(),
                 0,
+                0,
                 false,
                 List.of(),
                 null);
@@ -128,7 +194,11 @@ record Preparation(
     }
 
     private String namespace() {
-        return "bench_" + Long.toString(nowMillis, 36);
+        return reused != null ? reused : ownName();
+    }
+
+    private String ownName() {
+        return PREFIX + Long.toString(nowMillis, Character.MAX_RADIX);
     }
 
     private boolean loadsKeys() {
@@ -140,6 +210,9 @@ record Preparation(
         if (mode.closedLoop() > 0) {
             notes.add("A closed loop of " + mode.closedLoop()
                     + " operations: rates are upper limits, and times count from the actual start.");
+        }
+        if (reused != null) {
+            notes.add("The tables start with what earlier runs have done to them.");
         }
         if (mode.oneEach()) {
             notes.add("Each worker has one operation under way at most. Those it skipped are not counted as offered.");

@@ -3,9 +3,11 @@ package io.waybill.harness.bench;
 import io.waybill.cli.Arguments;
 import io.waybill.harness.bench.log.RunFolder;
 import io.waybill.harness.bench.report.ClusterRecord;
+import io.waybill.harness.bench.workload.Part;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -29,8 +31,13 @@ final class ReportCommand implements Callable<Integer> {
     Verdict verdict = new Verdict();
 
     @Override
-    public Integer call() throws IOException {
+    public Integer call() throws IOException, InterruptedException {
         verdict.requireWritable();
-        return verdict.deliver(new RunFolder(path), ClusterRecord.NONE, Duration.ofMillis(skewMillis));
+        RunFolder folder = new RunFolder(path);
+        Keeper keeper = new Keeper(folder, Part.WHOLE);
+        return verdict.deliver(
+                folder,
+                ClusterRecord.NONE,
+                () -> List.of(keeper.check(Duration.ofMillis(skewMillis), new Tracker("checked"))));
     }
 }

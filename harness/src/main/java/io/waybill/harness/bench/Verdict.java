@@ -12,8 +12,8 @@ import io.waybill.harness.bench.setup.Warehouse;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -38,12 +38,16 @@ final class Verdict {
         }
     }
 
+    interface Check {
+        List<PromiseCheck.Found> run() throws IOException, InterruptedException;
+    }
+
     /** Returns the exit status: 1 if a promise was broken, or else 3 if a worker that retries gave up. */
-    int deliver(RunFolder folder, ClusterRecord cluster, Duration skew) throws IOException {
+    int deliver(RunFolder folder, ClusterRecord cluster, Check check) throws IOException, InterruptedException {
         int shards = folder.summaries().size();
         Warehouse.endDelay(folder.run());
         Console.say("Checking every table against the logs of " + shards + " worker processes");
-        Report report = Reporter.report(folder, cluster, PromiseCheck.run(folder, skew));
+        Report report = Reporter.report(folder, cluster, PromiseCheck.conclude(folder, check.run()));
         Console.say("Checked");
         System.out.print("\n" + Text.of(report));
         if (json != null) {

@@ -12,6 +12,7 @@ import io.waybill.harness.bench.worker.Crew;
 import io.waybill.harness.bench.worker.Pace;
 import io.waybill.harness.bench.worker.RunClock;
 import io.waybill.harness.bench.worker.Shard;
+import io.waybill.harness.bench.workload.Part;
 import io.waybill.harness.bench.workload.Run;
 import io.waybill.harness.bench.workload.Workload;
 import io.waybill.server.http.CarrierWatchdog;
@@ -75,11 +76,33 @@ final class WorkCommand implements Callable<Integer> {
         }
         try (Attendance meeting = new Attendance(URI.create(place))) {
             attendance = meeting;
-            work(meeting.folder());
-            meeting.hand("shard-" + number + ".events");
-            meeting.hand("shard-" + number + ".json");
+            try {
+                takePart(meeting);
+            } catch (IOException | RuntimeException e) {
+                meeting.hand(file("failed"), "Shard " + number + " failed: " + e);
+                throw e;
+            }
         }
         return 0;
+    }
+
+    private void takePart(Attendance meeting) throws IOException, InterruptedException {
+        Part part = new Part(number, shards);
+        Keeper keeper = new Keeper(meeting.folder(), part);
+        keeper.setUp(headway -> meeting.hand(file("set-up"), headway));
+        meeting.await(Meeting.REHEARSE);
+        work(meeting.folder());
+        meeting.hand(file("events"));
+        meeting.hand(file("json"));
+        meeting.await(Meeting.CHECK);
+        for (int shard = 1; shards > 1 && shard <= shards; shard++) {
+            meeting.await(RunFolder.logName(shard, part));
+        }
+        meeting.hand(file("found"), keeper.check(Meeting.SKEW, headway -> meeting.hand(file("checked"), headway)));
+    }
+
+    private String file(String kind) {
+        return "shard-" + number + "." + kind;
     }
 
     private void work(RunFolder folder) throws IOException, InterruptedException {
@@ -124,7 +147,7 @@ final class WorkCommand implements Callable<Integer> {
     private void post(RunFolder folder, Progress progress) throws IOException, InterruptedException {
         folder.post(number, progress);
         if (attendance != null) {
-            attendance.hand("shard-" + number + ".progress");
+            attendance.hand(file("progress"));
         }
     }
 

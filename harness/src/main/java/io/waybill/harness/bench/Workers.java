@@ -4,7 +4,10 @@ import com.sun.management.OperatingSystemMXBean;
 import io.waybill.cli.Failure;
 import io.waybill.cli.JavaProcess;
 import io.waybill.harness.HarnessMain;
+import io.waybill.harness.bench.check.PromiseCheck;
 import io.waybill.harness.bench.log.RunFolder;
+import io.waybill.harness.bench.workload.Part;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -13,10 +16,15 @@ import java.util.stream.IntStream;
 
 /** The worker processes of a run on this machine. */
 final class Workers extends Participants {
+    /** Processes on one machine differ only in when they read its clock. */
+    private static final Duration SKEW = Duration.ofMillis(2);
+
     private final List<JavaProcess> processes;
+    private final Keeper keeper;
 
     Workers(RunFolder folder, int count, List<String> jvmOptions, int inFlight) {
         super(folder, count);
+        this.keeper = new Keeper(folder, Part.WHOLE);
         long memory =
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
         long heap = Math.clamp((memory >> 20) / 4 / count, 512, 12_288);
@@ -44,6 +52,16 @@ final class Workers extends Participants {
                         "--of=" + count,
                         "--in-flight=" + inFlight))
                 .toList();
+    }
+
+    @Override
+    void setUp() throws IOException, InterruptedException {
+        keeper.setUp(new Tracker("set up"));
+    }
+
+    @Override
+    List<PromiseCheck.Found> check() throws IOException, InterruptedException {
+        return List.of(keeper.check(SKEW, new Tracker("checked")));
     }
 
     @Override

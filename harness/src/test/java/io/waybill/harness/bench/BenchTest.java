@@ -35,6 +35,9 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 class BenchTest {
+    /** A set that no group uses. */
+    private static final String IDLE = "{\"count\": 3, \"columns\": [2, 9], \"snapshots\": [1, 3]}";
+
     @TempDir
     Path folder;
 
@@ -119,7 +122,7 @@ class BenchTest {
         Path prepared = folder.resolve("run");
         try (LocalCluster cluster = oneNode();
                 RESTCatalog catalog = new RESTCatalog()) {
-            Path workload = Workloads.with(folder, "/duration_s", "3");
+            Path workload = Workloads.with(folder, "/duration_s", "3", "/tables/idle", IDLE);
             assertThat(bench(workload, "--rehearse=0", "--uri", cluster.uris().getFirst(), "--prepare", prepared))
                     .isZero();
             runShards(prepared);
@@ -134,6 +137,15 @@ class BenchTest {
 
             assertThat(bench("report", prepared, "--json", json())).isEqualTo(1);
             assertThat(report().get("breaches").findValuesAsText("kind")).contains("lost", "missing_file");
+
+            catalog.dropTable(Layout.name(run.namespace(), 12), false);
+            catalog.loadTable(Layout.name(run.namespace(), 13))
+                    .newDelete()
+                    .deleteFromRowFilter(Expressions.alwaysTrue())
+                    .commit();
+            long before = report().get("broken_promises").asLong();
+            assertThat(bench("report", prepared, "--json", json())).isEqualTo(1);
+            assertThat(report().get("broken_promises").asLong()).isEqualTo(before + 1 + Layout.PARTITIONS);
         }
     }
 
@@ -213,6 +225,55 @@ class BenchTest {
             assertThat(Stream.of("ledger_reads", "ledger_writes", "allocated_bytes"))
                     .allMatch(count ->
                             report.at("/nodes/counts_per_commit/" + count).asDouble() >= 1);
+        }
+    }
+
+    @Test
+    void aSecondRunTakesTheTablesAsTheFirstLeftThemAndChecksThemInParts() throws IOException {
+        try (LocalCluster cluster = oneNode();
+                RESTCatalog catalog = new RESTCatalog()) {
+            Path workload = Workloads.with(folder, "/duration_s", "3", "/tables/idle", IDLE);
+            Path first = folder.resolve("run");
+            String uri = "--uri=" + cluster.uris().getFirst();
+            assertThat(bench(workload, "--rehearse=0", uri, "--prepare", first)).isZero();
+            runShards(first);
+            String namespace = new RunFolder(first).run().namespace();
+            catalog.initialize("vandal", cluster.clientProperties());
+            Table emptied = catalog.loadTable(Layout.name(namespace, 0));
+            emptied.newDelete().deleteFromRowFilter(Expressions.alwaysTrue()).commit();
+            catalog.dropTable(Layout.name(namespace, 12), false);
+            Table holed = catalog.loadTable(Layout.name(namespace, 13));
+            holed.io()
+                    .deleteFile(holed.currentSnapshot()
+                            .allManifests(holed.io())
+                            .getFirst()
+                            .path());
+
+            assertThat(bench(workload, "--rehearse=0", uri, "--reuse", namespace, "--strict"))
+                    .as("other tables")
+                    .isEqualTo(1);
+            String meeting = "http://127.0.0.1:" + cluster.ports().spare(0) + "/secret";
+            var all = List.of(
+                    inBackground(
+                            workload,
+                            "--rehearse=0",
+                            uri,
+                            "--reuse",
+                            namespace,
+                            "--meet",
+                            meeting,
+                            "--processes=2",
+                            "--json",
+                            json()),
+                    inBackground("watch", meeting),
+                    inBackground("work", meeting, "--shard=1", "--of=2"),
+                    inBackground("work", meeting, "--shard=2", "--of=2"));
+
+            assertThat(all.stream().map(CompletableFuture::join)).containsExactly(1, 0, 0, 0);
+            assertThat(report().get("breaches")).singleElement().asString().contains("missing_file", "t13");
+            assertThat(report().get("broken_promises").asLong()).isOne();
+            assertThat(report().get("errors").toString()).doesNotContain("422");
+            assertThat(catalog.tableExists(Layout.name(namespace, 12))).isTrue();
         }
     }
 

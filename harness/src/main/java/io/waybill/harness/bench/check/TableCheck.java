@@ -71,7 +71,7 @@ final class TableCheck {
         }
     }
 
-    void run(boolean startedWithFiles) {
+    void run(LongStream startingFiles) {
         table.missing().forEach(path -> report.accept(Breach.MISSING_FILE, path));
         checkChain();
         table.live().entrySet().stream()
@@ -79,11 +79,9 @@ final class TableCheck {
                 .forEach(file -> report.accept(
                         Breach.APPLIED_TWICE,
                         "file " + file.getElement() + " is listed " + file.getCount() + " times"));
-        for (long file = 0; startedWithFiles && file < Layout.PARTITIONS; file++) {
-            if (isLost(file)) {
-                report.accept(Breach.LOST, "starting file " + file + " is gone");
-            }
-        }
+        startingFiles
+                .filter(this::isLost)
+                .forEach(file -> report.accept(Breach.LOST, "starting file " + file + " is gone"));
         commits.forEach(this::checkOutcome);
         commits.stream()
                 .filter(deed -> deed.event().done() && deed.operation().addsSnapshot())

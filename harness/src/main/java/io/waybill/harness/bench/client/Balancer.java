@@ -3,6 +3,7 @@ package io.waybill.harness.bench.client;
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 import static java.util.Objects.requireNonNullElse;
 
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpMethod;
 import io.waybill.protocol.Headers;
@@ -33,6 +34,7 @@ public final class Balancer implements AutoCloseable {
     private static final int MISSES_FOR_SILENCE = 2;
     private static final int RESEND_LIMIT = 120_000;
 
+    private static final int OWNERS_KEPT = 1 << 20;
     private static final Pattern OWNED =
             Pattern.compile("v1/(namespaces/[^/]+/tables/[^/]+(/append|/changes)?|transactions/(commit|append))");
 
@@ -43,7 +45,11 @@ public final class Balancer implements AutoCloseable {
     private final Set<URI> slow = ConcurrentHashMap.newKeySet();
     private final Set<Waiter> waiting = ConcurrentHashMap.newKeySet();
     private final Set<String> refusedChecks = ConcurrentHashMap.newKeySet();
-    private final Map<String, String> ownersByPath = new ConcurrentHashMap<>();
+    private final Map<String, String> ownersByPath = Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumSize(OWNERS_KEPT)
+            .<String, String>build()
+            .asMap();
     private final Map<String, URI> nodesById = new ConcurrentHashMap<>();
     private final Connections checks;
     private volatile boolean closed;

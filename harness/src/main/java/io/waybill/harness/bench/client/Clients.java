@@ -19,6 +19,7 @@ import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.apache.iceberg.CatalogProperties;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.rest.RESTCatalogProperties;
@@ -66,6 +67,13 @@ public final class Clients implements AutoCloseable {
     /** A session for set-up and the check. */
     public Session session(int worker) {
         return session(worker, Habits.PATIENT, 100);
+    }
+
+    /** Enough of those to spread many requests over all nodes. */
+    public List<Session> sessionsWithEachNode() {
+        return IntStream.range(0, Math.max(6, target.uris().size()))
+                .mapToObj(this::session)
+                .toList();
     }
 
     public Session session(int worker, Habits habits, int connections) {

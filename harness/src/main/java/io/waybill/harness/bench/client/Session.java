@@ -8,10 +8,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 import org.apache.iceberg.IcebergBuild;
 import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.rest.Endpoint;
 import org.apache.iceberg.rest.RESTUtil;
 import org.apache.iceberg.rest.ResourcePaths;
@@ -68,6 +70,12 @@ public final class Session implements AutoCloseable {
     public JsonNode get(String path) {
         Reply<Body> answer = read(path, Map.of());
         return answer.succeeded() ? json(answer) : JsonUtil.mapper().missingNode();
+    }
+
+    /** The reply to a load, or nothing if there is no such table. */
+    public Optional<JsonNode> load(TableIdentifier table) {
+        Reply<Body> answer = read(paths.table(table), Map.of());
+        return answer.status() == 404 ? Optional.empty() : Optional.of(json(answer));
     }
 
     /** Makes a change that is no part of the load, and returns the reply. */

@@ -3,14 +3,17 @@ package io.waybill.harness.bench.log;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.google.common.io.Closer;
 import io.waybill.cli.Failure;
 import io.waybill.harness.bench.log.Findings.Finding;
+import io.waybill.harness.bench.workload.Part;
 import io.waybill.harness.bench.workload.Run;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -110,14 +113,46 @@ public record RunFolder(Path path) {
 
     /** Reads every event, with the shard that logged it. */
     public void forEachEvent(ObjIntConsumer<Event> reader) {
-        IntStream.rangeClosed(1, summary(1).shards())
-                .forEach(shard -> EventLog.read(logOf(shard), event -> reader.accept(event, shard)));
+        forEachEvent(Part.WHOLE, reader);
     }
 
-    public long logBytes() {
-        return IntStream.rangeClosed(1, summary(1).shards())
-                .mapToLong(shard -> logOf(shard).toFile().length())
+    /** Reads those on a part's tables, once the logs have been {@linkplain #deal dealt}. */
+    public void forEachEvent(Part part, ObjIntConsumer<Event> reader) {
+        shardsOf(part)
+                .forEach(shard ->
+                        EventLog.read(path.resolve(logName(shard, part)), event -> reader.accept(event, shard)));
+    }
+
+    public long logBytes(Part part) {
+        return shardsOf(part)
+                .mapToLong(shard -> path.resolve(logName(shard, part)).toFile().length())
                 .sum();
+    }
+
+    /** Copies each event of a shard to the log of every part that has one of its tables. */
+    public void deal(int shard, int parts) throws IOException {
+        try (Closer closer = Closer.create()) {
+            Map<Part, EventLog> logs = new HashMap<>();
+            for (int number = 1; number <= parts; number++) {
+                Part part = new Part(number, parts);
+                logs.put(part, closer.register(new EventLog(path.resolve(logName(shard, part)))));
+            }
+            EventLog.read(
+                    logOf(shard),
+                    event -> event.effects().stream()
+                            .map(effect -> Part.having(effect.table(), parts))
+                            .distinct()
+                            .forEach(part -> requireNonNull(logs.get(part)).add(event)));
+        }
+    }
+
+    public static String logName(int shard, Part part) {
+        return "shard-" + shard + ".events" + (part.of() == 1 ? "" : "-" + part.number());
+    }
+
+    /** A run that is checked in parts has a shard for each. */
+    private IntStream shardsOf(Part part) {
+        return IntStream.rangeClosed(1, part.of() == 1 ? summary(1).shards() : part.of());
     }
 
     private Summary summary(int shard) {
@@ -125,16 +160,16 @@ public record RunFolder(Path path) {
     }
 
     private Path logOf(int shard) {
-        return path.resolve("shard-" + shard + ".events");
+        return path.resolve(logName(shard, Part.WHOLE));
     }
 
-    private void replace(String name, Object value) throws IOException {
+    public void replace(String name, Object value) throws IOException {
         Path draft = path.resolve(name + ".new");
         JSON.writeValue(draft.toFile(), value);
         Files.move(draft, path.resolve(name), StandardCopyOption.ATOMIC_MOVE);
     }
 
-    private <T> Optional<T> readIfPresent(String name, Class<T> type) {
+    public <T> Optional<T> readIfPresent(String name, Class<T> type) {
         return Files.exists(path.resolve(name)) ? Optional.of(read(name, type)) : Optional.empty();
     }
 

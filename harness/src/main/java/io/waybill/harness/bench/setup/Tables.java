@@ -1,10 +1,13 @@
 package io.waybill.harness.bench.setup;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.google.common.util.concurrent.MoreExecutors;
 import io.waybill.harness.bench.client.Session;
 import io.waybill.harness.bench.workload.Layout;
+import io.waybill.harness.bench.workload.Part;
 import io.waybill.harness.bench.workload.Run;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -13,15 +16,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
-import org.apache.iceberg.AppendFiles;
-import org.apache.iceberg.BaseTable;
-import org.apache.iceberg.Snapshot;
-import org.apache.iceberg.SnapshotParser;
-import org.apache.iceberg.StaticTableOperations;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.io.FileIO;
@@ -39,35 +38,82 @@ public final class Tables {
     private final boolean gzip;
     private final long newestMillis = System.currentTimeMillis() - AGE.toMillis();
 
-    private Tables(Layout layout, FileIO io, boolean gzip) {
-        this.gzip = gzip;
+    // Both by the layout's blank, which tables that start alike share.
+    private final Map<TableMetadata, JsonNode> heads = new ConcurrentHashMap<>();
+    private final Map<TableMetadata, FirstSnapshot> firstSnapshots = new ConcurrentHashMap<>();
+
+    private record Paths(String metadata, String list, String manifest) {}
+
+    public Tables(Run run, Layout layout, FileIO io) {
+        // Not every catalog reads a compressed metadata file.
+        this.gzip = run.target().waybill();
         this.layout = layout;
         this.io = io;
     }
 
+    /** Makes all of a small run's tables. */
     public static void create(Run run, List<Session> sessions) {
         Layout layout = run.layout();
         try (FileIO io = run.openStorage()) {
-            // Not every catalog reads a compressed metadata file.
-            Tables tables = new Tables(layout, io, run.target().waybill());
-            IntStream.range(0, Layout.PARTITIONS).forEach(file -> layout.write(io, 0, file));
-            Session first = sessions.getFirst();
-            layout.namespaces().elementSet().stream()
-                    .filter(namespace -> namespace.length() > 1)
-                    .gather(Gatherers.mapConcurrent(
-                            32,
-                            namespace -> first.create(
-                                    first.paths().namespaces(),
-                                    Map.of("namespace", namespace.levels(), "properties", Map.of()))))
-                    .forEach(_ -> {});
-            layout.forEachTable(table -> tables.register(table, sessions.get(table % sessions.size())));
+            Tables tables = new Tables(run, layout, io);
+            tables.createShared(sessions.getFirst());
+            layout.forEachTable(Part.WHOLE, table -> tables.create(table, sessions.get(table % sessions.size())));
         }
     }
 
-    private void register(int table, Session session) {
-        String file = layout.metadataPath(table, "00000-" + UUID.randomUUID() + (gzip ? ".gz" : "") + ".metadata.json");
+    /** Makes the namespaces and the data files, which must be there before any table. */
+    public void createShared(Session session) {
+        IntStream.range(0, Layout.PARTITIONS).forEach(file -> layout.write(io, 0, file));
+        layout.namespaces().elementSet().stream()
+                .filter(namespace -> namespace.length() > 1)
+                .gather(Gatherers.mapConcurrent(
+                        32,
+                        namespace -> session.create(
+                                session.paths().namespaces(),
+                                Map.of("namespace", namespace.levels(), "properties", Map.of()))))
+                .forEach(_ -> {});
+    }
+
+    /** Whether a load shows the table with the metadata file and the whole history that it was made with, and no more. */
+    public boolean isAsCreated(int table, JsonNode load) {
+        Paths paths = pathsOf(table);
+        JsonNode metadata = load.path("metadata");
+        long parent = -1;
+        int sequence = 0;
+        for (JsonNode snapshot : metadata.path("snapshots")) {
+            if (snapshot.path("sequence-number").asLong() != ++sequence
+                    || snapshot.path("parent-snapshot-id").asLong(-1) != parent
+                    || !snapshot.path("manifest-list").asText().equals(paths.list())) {
+                return false;
+            }
+            parent = snapshot.path("snapshot-id").asLong();
+        }
+        return sequence == layout.startingSnapshots(table)
+                && metadata.path("current-snapshot-id").asLong(-1) == parent
+                && load.path("metadata-location").asText().equals(paths.metadata());
+    }
+
+    /** The files of its own that a table is made with. */
+    public List<String> filesOf(int table) {
+        Paths paths = pathsOf(table);
+        return layout.startingSnapshots(table) == 0
+                ? List.of(paths.metadata())
+                : List.of(paths.metadata(), paths.list(), paths.manifest());
+    }
+
+    private Paths pathsOf(int table) {
+        UUID commit = UUID.nameUUIDFromBytes(layout.location(table).getBytes(UTF_8));
+        return new Paths(
+                layout.metadataPath(table, "00000-" + commit + (gzip ? ".gz" : "") + ".metadata.json"),
+                layout.metadataPath(table, "snap-" + FirstSnapshot.ID + "-1-" + commit + ".avro"),
+                layout.metadataPath(table, commit + "-m0.avro"));
+    }
+
+    public void create(int table, Session session) {
+        Paths paths = pathsOf(table);
+        String file = paths.metadata();
         try (JsonGenerator json = JsonUtil.mapper().createGenerator(open(file))) {
-            writeMetadata(table, json);
+            writeMetadata(table, paths, json);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -85,17 +131,21 @@ public final class Tables {
     }
 
     /** Streamed, because Iceberg's builder would take quadratic time over a long history. */
-    private void writeMetadata(int table, JsonGenerator json) throws IOException {
+    private void writeMetadata(int table, Paths paths, JsonGenerator json) throws IOException {
         int count = layout.startingSnapshots(table);
-        ObjectNode head = (ObjectNode) JsonUtil.mapper().readTree(TableMetadataParser.toJson(layout.blank(table)));
+        ObjectNode head = JsonUtil.mapper().createObjectNode();
+        heads.computeIfAbsent(
+                        layout.blank(table), blank -> JsonUtil.parse(TableMetadataParser.toJson(blank), all -> all))
+                .forEachEntry(head::set);
         head.put("table-uuid", UUID.randomUUID().toString()).put("location", layout.location(table));
         if (count == 0) {
             json.writeTree(head);
             return;
         }
-        Snapshot first = firstSnapshot(table);
+        FirstSnapshot first =
+                firstSnapshots.computeIfAbsent(layout.blank(table), _ -> new FirstSnapshot(layout, table));
         long[] ids = ThreadLocalRandom.current().longs(count, 1, Long.MAX_VALUE).toArray();
-        ids[0] = first.snapshotId();
+        ids[0] = FirstSnapshot.ID;
         head.remove(List.of("snapshots", "snapshot-log"));
         head.put("last-sequence-number", count).put("current-snapshot-id", ids[count - 1]);
         if (layout.isFormatThree(table)) {
@@ -109,12 +159,12 @@ public final class Tables {
         for (var field : head.properties()) {
             json.writePOJOField(field.getKey(), field.getValue());
         }
-        writeHistory(first, ids, json);
+        writeHistory(first, first.write(io, paths.manifest(), paths.list()), ids, json);
         json.writeEndObject();
     }
 
-    private void writeHistory(Snapshot first, long[] ids, JsonGenerator json) throws IOException {
-        ObjectNode snapshot = (ObjectNode) JsonUtil.mapper().readTree(SnapshotParser.toJson(first));
+    private void writeHistory(FirstSnapshot first, ObjectNode snapshot, long[] ids, JsonGenerator json)
+            throws IOException {
         json.writeArrayFieldStart("snapshots");
         for (int i = 0; i < ids.length; i++) {
             json.writeTree(snapshot.put("sequence-number", i + 1)
@@ -135,23 +185,5 @@ public final class Tables {
 
     private long timeOf(int index, long[] ids) {
         return newestMillis - 1000L * (ids.length - index);
-    }
-
-    /** Has Iceberg write the manifest and its list, and commits nothing. */
-    private Snapshot firstSnapshot(int table) {
-        TableMetadata blank = layout.blank(table);
-        StaticTableOperations operations = new StaticTableOperations(blank, io, null) {
-            @Override
-            public String metadataFileLocation(String fileName) {
-                return layout.metadataPath(table, fileName);
-            }
-        };
-        AppendFiles append = new BaseTable(operations, "new")
-                .newFastAppend()
-                .scanManifestsWith(MoreExecutors.newDirectExecutorService())
-                .writeManifestsWith(MoreExecutors.newDirectExecutorService(), 1);
-        IntStream.range(0, Layout.PARTITIONS)
-                .forEach(file -> append.appendFile(layout.dataFile(table, file, file, Layout.ROWS_PER_FILE)));
-        return append.apply();
     }
 }

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.catalog.TableIdentifier;
 
 /**
  * Where a catalog keeps tables, and how to reach the place.
@@ -25,6 +26,7 @@ public record Warehouse(String root, Map<String, String> storage) {
     /** The access key by which Waybill's blob service tells the generator's requests from the catalog's. */
     public static final String CALLER = "bench";
 
+    private static final String PROBE = "probe";
     private static final Set<String> ACCESS = Set.of(
             "client.region",
             "s3.endpoint",
@@ -38,15 +40,28 @@ public record Warehouse(String root, Map<String, String> storage) {
     public static Warehouse discover(Session session, String namespace) {
         session.create(session.paths().namespaces(), Map.of("namespace", List.of(namespace), "properties", Map.of()));
         Map<String, Object> column = Map.of("id", 1, "name", "id", "required", true, "type", "long");
-        JsonNode probe = session.create(
-                session.paths().tables(Namespace.of(namespace)),
-                Map.of(
-                        "name",
-                        "probe",
-                        "stage-create",
-                        false,
-                        "schema",
-                        Map.of("type", "struct", "fields", List.of(column))));
+        return of(
+                session,
+                session.create(
+                        session.paths().tables(Namespace.of(namespace)),
+                        Map.of(
+                                "name",
+                                PROBE,
+                                "stage-create",
+                                false,
+                                "schema",
+                                Map.of("type", "struct", "fields", List.of(column)))));
+    }
+
+    /** That of an earlier run. */
+    public static Warehouse rediscover(Session session, String namespace) {
+        return of(
+                session,
+                session.load(TableIdentifier.of(namespace, PROBE))
+                        .orElseThrow(() -> new Failure("The catalog has no run's tables in " + namespace + ".")));
+    }
+
+    private static Warehouse of(Session session, JsonNode probe) {
         Map<String, String> storage = new TreeMap<>();
         probe.path("config")
                 .properties()
@@ -65,20 +80,32 @@ public record Warehouse(String root, Map<String, String> storage) {
         return new Warehouse(location + "-bench", storage);
     }
 
+    /** Gives the blob service the run's delay, once the tables are there. */
+    public static void beginDelay(Run run) {
+        delay(run, run.workload().blobLatency());
+    }
+
     /** Leaves the blob service as a run found it. */
     public static void endDelay(Run run) {
+        delay(run, BlobLatency.NONE);
+    }
+
+    private static void delay(Run run, BlobLatency latency) {
         if (!run.workload().blobLatency().equals(BlobLatency.NONE)) {
-            new Warehouse(run.root(), run.storage()).delay(BlobLatency.NONE);
+            new Warehouse(run.root(), run.storage()).delay(latency);
         }
     }
 
-    /** Sets the delay of Waybill's blob service, and returns false if the storage is something else. */
-    public boolean delay(BlobLatency latency) {
+    /** Sets the delay of Waybill's blob service, and does nothing if the storage is something else. */
+    public void delay(BlobLatency latency) {
         String query = latency.equals(BlobLatency.NONE)
                 ? ""
                 : "?median-ms=" + latency.medianMillis() + "&p99-ms=" + latency.p99Millis();
-        List<URI> services = blobServices(storage);
-        return !services.isEmpty() && services.stream().allMatch(service -> control(service, "PUT", query));
+        for (URI service : blobServices(storage)) {
+            if (!control(service, "PUT", query)) {
+                throw new Failure("The blob service at " + service + " refuses the delay.");
+            }
+        }
     }
 
     /** The storage's endpoints if they are Waybill's blob services, and otherwise none. */

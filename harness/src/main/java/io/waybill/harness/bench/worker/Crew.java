@@ -8,6 +8,7 @@ import io.waybill.harness.bench.workload.Group;
 import io.waybill.harness.bench.workload.Layout;
 import io.waybill.harness.bench.workload.Operation;
 import io.waybill.harness.bench.workload.Run;
+import io.waybill.harness.bench.workload.Schedule;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -27,12 +28,23 @@ public final class Crew implements AutoCloseable {
 
     private record Worker(int group, int place) {}
 
+    /**
+     * A group's compactions, or its other operations. Compactions start ahead of the operations due before them, so they
+     * are dispatched apart.
+     */
+    record Dispatch(int group, boolean compactions, Schedule schedule) {
+        boolean takes(Arrival arrival) {
+            return (arrival.operation() == Operation.COMPACTION) == compactions;
+        }
+    }
+
     private final Run run;
     private final Layout layout;
     private final Clients clients;
     private final FileIO io;
     private final List<Session> sessions;
     private final Map<Worker, Client> workers;
+    private final List<Dispatch> dispatches = new ArrayList<>();
 
     public Crew(Run run, int shard, int shards) {
         this.run = run;
@@ -53,6 +65,10 @@ public final class Crew implements AutoCloseable {
                     numbered.add(Map.entry(new Worker(group, place), number / shards + shard));
                 }
             }
+            dispatches.add(new Dispatch(group, false, run.schedule(group, layout)));
+            if (groups.get(group).mix().containsKey(Operation.COMPACTION)) {
+                dispatches.add(new Dispatch(group, true, run.schedule(group, layout)));
+            }
             if (shard == 1
                     && run.runsStock(groups.get(group))
                     && !groups.get(group).client().isUnaided()) {
@@ -69,6 +85,11 @@ public final class Crew implements AutoCloseable {
     @Nullable
     Client clientFor(Arrival arrival) {
         return workers.get(new Worker(arrival.group(), arrival.worker()));
+    }
+
+    /** Made before the run, since a schedule over millions of tables takes a second. */
+    List<Dispatch> dispatches() {
+        return dispatches;
     }
 
     /** For requests that no client would make by itself. */

@@ -34,8 +34,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.apache.iceberg.exceptions.ValidationException;
 
 /** One process's share of a run. It starts each operation when it is due, whatever became of earlier ones. */
@@ -86,12 +84,7 @@ public final class Shard implements Runnable {
         try (duplicates;
                 operations;
                 ExecutorService dispatchers = Executors.newCachedThreadPool()) {
-            // Compactions start ahead of the operations due before them, so they have a dispatcher of their own.
-            Predicate<Arrival> early = arrival -> arrival.operation() == Operation.COMPACTION;
-            IntStream.range(0, workload.groups().size()).forEach(group -> {
-                dispatchers.execute(() -> dispatch(group, early));
-                dispatchers.execute(() -> dispatch(group, early.negate()));
-            });
+            crew.dispatches().forEach(dispatch -> dispatchers.execute(() -> dispatch(dispatch)));
         }
     }
 
@@ -116,15 +109,15 @@ public final class Shard implements Runnable {
         return errors;
     }
 
-    private void dispatch(int group, Predicate<Arrival> wanted) {
-        int allSlots = pace.slots(workload.groups().get(group).peakRate() / workload.peakRate());
+    private void dispatch(Crew.Dispatch dispatch) {
+        int allSlots = pace.slots(workload.groups().get(dispatch.group()).peakRate() / workload.peakRate());
         Semaphore slots = new Semaphore(allSlots);
         long stop = pace.closed() ? Workload.micros(workload.durationSeconds()) : Long.MAX_VALUE;
-        for (Schedule schedule = run.schedule(group, stage.layout());
+        for (Schedule schedule = dispatch.schedule();
                 schedule.hasNext() && stage.clock().micros() < stop; ) {
             Arrival arrival = requireNonNull(schedule.next());
             Client client = crew.clientFor(arrival);
-            if (client != null && wanted.test(arrival)) {
+            if (client != null && dispatch.takes(arrival)) {
                 stage.clock().sleepUntil(arrival.startMicros());
                 if (!run.mode().oneEach() || busy.add(client)) {
                     start(arrival, slots, () -> {

@@ -11,6 +11,7 @@ import io.waybill.tables.state.Profile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -66,6 +67,7 @@ public final class Layout {
     private final List<String> setNames;
     private final List<Shape> shapes = new ArrayList<>();
     private final Map<Definition, TableMetadata> blanks = new ConcurrentHashMap<>();
+    private final Map<List<String>, int[]> tablesOfSets = new ConcurrentHashMap<>();
     private final Multiset<Namespace> namespaces = LinkedHashMultiset.create();
     private final String root;
 
@@ -77,6 +79,7 @@ public final class Layout {
         this.root = root;
         RandomGenerator random = new SplittableRandom(workload.seed());
         Interner<Definition> definitions = Interners.newStrongInterner();
+        Interner<Shape> alike = Interners.newStrongInterner();
         for (int index = 0; index < setNames.size(); index++) {
             TableSet set = workload.sets().get(index);
             List<Namespace> homes = namespaces(namespace, index, Math.min(set.namespaces(), set.count()));
@@ -86,7 +89,8 @@ public final class Layout {
                 namespaces.add(home);
                 Definition definition =
                         new Definition(logUniform(set.columns(), random), set.format(), set.nested(), properties);
-                shapes.add(new Shape(index, definitions.intern(definition), logUniform(set.snapshots(), random), home));
+                shapes.add(alike.intern(
+                        new Shape(index, definitions.intern(definition), logUniform(set.snapshots(), random), home)));
             }
         }
     }
@@ -118,12 +122,14 @@ public final class Layout {
         return shapes.size();
     }
 
-    /** The tables of these sets, in that order. */
-    public int[] tablesOf(List<String> sets) {
-        return sets.stream()
-                .mapToInt(setNames::indexOf)
-                .flatMap(set -> IntStream.range(0, size()).filter(table -> setOf(table) == set))
-                .toArray();
+    /** The tables of these sets, in that order. Callers share the array. */
+    int[] tablesOf(List<String> sets) {
+        return tablesOfSets.computeIfAbsent(
+                sets,
+                _ -> sets.stream()
+                        .mapToInt(setNames::indexOf)
+                        .flatMap(set -> IntStream.range(0, size()).filter(table -> setOf(table) == set))
+                        .toArray());
     }
 
     /** Whether a table's properties let the catalog put a stock client's commit on a newer snapshot than its base. */
@@ -171,15 +177,17 @@ public final class Layout {
                 + 70 * shapes.get(table).definition().columns();
     }
 
-    /** Does some work for every table: many small ones at once, and as many big ones as fit in memory. */
-    public void forEachTable(IntConsumer work) {
+    /** Does some work for every table of a part: many small ones at once, and as many big ones as fit in memory. */
+    public void forEachTable(Part part, IntConsumer work) {
         int budget = (int) (Runtime.getRuntime().maxMemory() >> 20) / 2;
         Semaphore megabytes = new Semaphore(budget, true);
+        int[] tables = IntStream.range(0, size()).filter(part::has).toArray();
         // Classes are initialised on this thread, where that pins no virtual one.
-        work.accept(0);
-        IntStream.range(1, size())
+        Arrays.stream(tables).limit(1).forEach(work);
+        Arrays.stream(tables)
+                .skip(1)
                 .boxed()
-                .gather(Gatherers.mapConcurrent(512, table -> {
+                .gather(Gatherers.mapConcurrent(256, table -> {
                     int cost = Math.clamp((8L * startingBytes(table)) >> 20, 1, budget);
                     megabytes.acquireUninterruptibly(cost);
                     try {

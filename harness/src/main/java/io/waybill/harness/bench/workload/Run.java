@@ -1,5 +1,7 @@
 package io.waybill.harness.bench.workload;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.base.Splitter;
 import io.waybill.harness.bench.workload.Group.Habits;
 import io.waybill.harness.bench.workload.Group.Phase;
@@ -12,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.apache.iceberg.io.FileIO;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param root the location under which its tables lie
  * @param storage the properties of the FileIO that reaches them
  * @param keysLoadedAtMillis the time from which the ages of the existing keys count, or 0 if none were loaded
+ * @param firstOperation above 0 if earlier runs have had the tables, whose files are named after lower numbers
  * @param operated whether an operator applies its faults
  * @param notes where the run differs from what its file asks for
  */
@@ -34,6 +38,7 @@ public record Run(
         String root,
         Map<String, String> storage,
         long keysLoadedAtMillis,
+        long firstOperation,
         boolean operated,
         List<String> notes,
         @Nullable Run rehearsal) {
@@ -114,6 +119,20 @@ public record Run(
                 .toList();
     }
 
+    public boolean reusesTables() {
+        return firstOperation > 0;
+    }
+
+    /** Differs between two runs in one namespace if their tables do. */
+    public String tablesFingerprint() {
+        List<TableSet> sets = driven().sets();
+        List<?> tables = List.of(
+                workload.seed(),
+                sets,
+                sets.stream().map(set -> new TreeMap<>(propertiesOf(set))).toList());
+        return UUID.nameUUIDFromBytes(tables.toString().getBytes(UTF_8)).toString();
+    }
+
     public FileIO openStorage() {
         return Storage.open(root, storage);
     }
@@ -138,7 +157,8 @@ public record Run(
                 driven,
                 index,
                 layout.tablesOf(group.tables()),
-                counts(index) ? sample : group.client().isUnaided() ? 0 : 1);
+                counts(index) ? sample : group.client().isUnaided() ? 0 : 1,
+                firstOperation);
     }
 
     public Layout layout() {

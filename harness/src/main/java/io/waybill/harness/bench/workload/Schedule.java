@@ -1,5 +1,7 @@
 package io.waybill.harness.bench.workload;
 
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.collect.AbstractIterator;
 import io.waybill.harness.bench.workload.Group.Phase;
 import java.util.ArrayList;
@@ -12,7 +14,18 @@ import org.jspecify.annotations.Nullable;
 
 /** One group's Poisson arrivals, in order. Every process draws the same ones, and keeps those of its own workers. */
 public final class Schedule extends AbstractIterator<Arrival> {
+    /** How many numbers a group has for its operations, in all runs on the same tables. */
+    public static final long OPERATIONS_PER_GROUP = 1_000_000_000_000L;
+
     private static final int SHIFT_STRIDE = 997;
+
+    /** Many groups draw from the same millions of tables. */
+    private static final LoadingCache<Skew, double[]> RANK_WEIGHTS = Caffeine.newBuilder()
+            .weakValues()
+            .build(skew -> cumulative(
+                    IntStream.rangeClosed(1, skew.tables()).mapToDouble(rank -> Math.pow(rank, -skew.zipf()))));
+
+    private record Skew(int tables, double zipf) {}
 
     private final Group group;
     private final int index;
@@ -27,18 +40,17 @@ public final class Schedule extends AbstractIterator<Arrival> {
     private int phase;
     private double seconds;
 
-    public Schedule(Workload workload, int index, int[] tables, double realShare) {
+    public Schedule(Workload workload, int index, int[] tables, double realShare, long firstOperation) {
         this.group = workload.groups().get(index);
         this.index = index;
         this.endSeconds = workload.durationSeconds();
         this.realShare = realShare;
         this.tables = tables;
-        this.rankWeights =
-                cumulative(IntStream.rangeClosed(1, tables.length).mapToDouble(rank -> Math.pow(rank, -group.zipf())));
+        this.rankWeights = RANK_WEIGHTS.get(new Skew(tables.length, group.zipf()));
         this.operations = List.copyOf(group.mix().keySet());
         this.operationWeights = cumulative(group.mix().values().stream().mapToDouble(Double::doubleValue));
         this.random = new SplittableRandom(new SplittableRandom(workload.seed()).nextLong() + index).split();
-        this.nextId = (index + 1) * 1_000_000_000_000L;
+        this.nextId = (index + 1) * OPERATIONS_PER_GROUP + firstOperation;
     }
 
     @Override

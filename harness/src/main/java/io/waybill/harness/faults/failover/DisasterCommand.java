@@ -87,7 +87,7 @@ public final class DisasterCommand implements Callable<Integer> {
         }
         cluster.start();
         if (slowBlobs) {
-            var _ = new Warehouse(cluster.warehouse(), cluster.storageProperties()).delay(new BlobLatency(25, 150));
+            new Warehouse(cluster.warehouse(), cluster.storageProperties()).delay(new BlobLatency(25, 150));
         }
     }
 }

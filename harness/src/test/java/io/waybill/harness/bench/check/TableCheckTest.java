@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** Each operation here has the same number as its file and its snapshot. */
@@ -259,7 +260,7 @@ class TableCheckTest {
                 chain, chain.size(), last, ImmutableMultiset.copyOf(live), Set.of(), List.of(), oldestData, vectors);
         List<Breach> found = new ArrayList<>();
         TableCheck check = new TableCheck(table, deeds, (breach, _) -> found.add(breach));
-        check.run(false);
+        check.run(LongStream.empty());
         new Refusals(check, deeds, _ -> false).explain((_, _) -> {}, (breach, _) -> found.add(breach));
         return found;
     }

@@ -71,7 +71,7 @@ class OperatorFaultsTest {
                     new Workload(1, 5, 0, Workload.BlobLatency.NONE, 0, List.of(), List.of(), List.of(frozen, slowed));
             var target = new Run.Target(
                     List.of(URI.create("http://" + Ports.HOST + ":" + address.getPort())), true, Map.of());
-            Run run = new Run("", workload, Mode.plain(false), target, "", "", Map.of(), 0, true, List.of(), null);
+            Run run = new Run("", workload, Mode.plain(false), target, "", "", Map.of(), 0, 0, true, List.of(), null);
 
             assertThat(new OperatorFaults(run, RunClock.startingAt(Instant.now().plusSeconds(2))).observe())
                     .extracting(Outage::fault)

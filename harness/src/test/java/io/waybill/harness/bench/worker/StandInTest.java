@@ -153,6 +153,7 @@ class StandInTest {
                     warehouse.root(),
                     warehouse.storage(),
                     0,
+                    0,
                     false,
                     List.of(),
                     null);

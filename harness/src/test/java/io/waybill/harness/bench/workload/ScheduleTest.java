@@ -59,7 +59,7 @@ class ScheduleTest {
     private List<Arrival> arrivals(String... edits) throws IOException {
         Workload workload = WorkloadFile.read(Workloads.with(folder, edits), 1);
         return ImmutableList.copyOf(
-                new Schedule(workload, 0, IntStream.range(0, 12).toArray(), 0));
+                new Schedule(workload, 0, IntStream.range(0, 12).toArray(), 0, 0));
     }
 
     private static long count(List<Arrival> arrivals, Predicate<Arrival> which) {
