@@ -1,7 +1,9 @@
 package io.waybill.harness.bench.worker;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
 
+import com.google.common.base.Throwables;
 import io.waybill.harness.bench.check.FileFollower;
 import io.waybill.harness.bench.check.Listings;
 import io.waybill.harness.bench.client.Attempts;
@@ -221,10 +223,18 @@ public final class Shard implements Runnable {
             Group.Client client = workload.groups().get(arrival.group()).client();
             errors.add(
                     Workload.spell(client) + " " + Workload.spell(errand.operation()) + ": "
-                            + e.getClass().getSimpleName(),
+                            + kindOf(e),
                     String.valueOf(e.getMessage()));
             return Result.GAVE_UP;
         }
+    }
+
+    /** Iceberg's client has one exception for a timeout, a broken connection and a last refusal. */
+    private static String kindOf(RuntimeException failure) {
+        return Throwables.getCausalChain(failure).stream()
+                .map(cause -> cause.getClass().getSimpleName())
+                .distinct()
+                .collect(joining(" from "));
     }
 
     private void record(Event event) {
