@@ -37,8 +37,9 @@ An entry took 236 bytes, over 30,000 tables, so the limit of a million takes abo
 
 **The trap.** I assumed that HAProxy would pass over an owner that says no to its check. It calls such a server "stopping", and sends it all that sticks to it: a node that is cut off
 would have kept its tables' requests. A test's log showed this. The checks must stay as they are, since a server that is "down" loses the requests that it has. HAProxy 2.6 can ask only
-about a server with a fixed name, and takes a stopping one for up. So the rule compares counts, and sticks only while every live node is prompt. While one is slow or has just come back, all
-tables are forwarded as before. To pass over that one alone takes a fourth check and a rule for each node, which may be worth it on twelve nodes.
+about a server with a fixed name, and takes a stopping one for up. So the first rule compared counts, and stuck only while every live node was prompt. That made the survivors of
+the peak forward 2,500 requests a second each for the 15 s after a node's return, when they had least to spare. But HAProxy can count the usable servers of a backend whose name it works out.
+So each node now has a backend of its own that tracks its check, and only the node that says no is passed over.
 
 **Members are not learned.** HAProxy takes new servers only from DNS, its socket or Lua, and each node is in eight backends. `make-haproxy-config` writes the lines, as the chart does.
 A member that is not listed gets its tables' requests by forwarding. So that a fourth node takes no edit, the script now lists names that need not exist yet, and HAProxy takes them up from DNS. The other ways were not built:

@@ -128,6 +128,18 @@ class HaProxyOwnersTest {
         assertThat(reachedBy(method, TABLE)).doesNotContain("south");
     }
 
+    /** A node that has just come back has little weight, and the others have no cores to spare for forwarding. */
+    @ParameterizedTest
+    @ValueSource(strings = {"GET", "POST"})
+    void theOtherOwnersAreStillReachedBesideASlowNode(String method) throws Exception {
+        send(method, TABLE);
+        slow = "west";
+        await().atMost(Duration.ofMinutes(1))
+                .untilAsserted(() -> assertThat(log()).contains("once/n2 is stopping"));
+
+        assertThat(reachedBy(method, TABLE)).containsOnly("south");
+    }
+
     @Test
     void anOwnerThatDoesNotNameItselfIsReachedByForwarding() throws Exception {
         namesItself = false;

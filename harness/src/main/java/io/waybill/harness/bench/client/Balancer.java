@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
  * Plays the load balancer behind a stock client's one address: a worker stays with its own node while that is ready
  * and prompt, by the checks of deploy/haproxy.cfg, and a refused connection goes straight to the next. So do the
  * requests that wait for a node when it falls silent, if HAProxy could resend them. Like HAProxy, it learns from replies
- * who owns a table, and goes there unless a node is saying no to its check.
+ * who owns a table, and goes there unless that node is saying no to its check.
  */
 public final class Balancer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Balancer.class);
@@ -44,7 +44,6 @@ public final class Balancer implements AutoCloseable {
     private final Set<URI> down = ConcurrentHashMap.newKeySet();
     private final Set<URI> slow = ConcurrentHashMap.newKeySet();
     private final Set<Waiter> waiting = ConcurrentHashMap.newKeySet();
-    private final Set<String> refusedChecks = ConcurrentHashMap.newKeySet();
     private final Map<String, String> ownersByPath = Caffeine.newBuilder()
             .executor(Runnable::run)
             .maximumSize(OWNERS_KEPT)
@@ -115,7 +114,7 @@ public final class Balancer implements AutoCloseable {
 
     private URI pick(int worker, String path) {
         URI owner = nodesById.get(ownersByPath.getOrDefault(path, ""));
-        if (owner != null && refusedChecks.isEmpty() && !down.contains(owner)) {
+        if (owner != null && !slow.contains(owner) && !down.contains(owner)) {
             return owner;
         }
         URI own = nodes.get(worker % nodes.size());
@@ -133,11 +132,6 @@ public final class Balancer implements AutoCloseable {
         while (!closed) {
             Reply<Body> reply = checks.send(HttpMethod.GET, node, check, Map.of(), null);
             misses = reply.status() == 0 ? misses + 1 : 0;
-            if (misses == 0 && !reply.isFinal()) {
-                refusedChecks.add(node + check);
-            } else {
-                refusedChecks.remove(node + check);
-            }
             if (reply.isFinal()) {
                 failing.remove(node);
             } else if (misses == 0) {
