@@ -31,6 +31,9 @@ final class Exchange {
     /** Only changes to the catalog are large, and a secured cluster knows who sends those. */
     private static final int MAX_OTHER_BODY = 64 << 10;
 
+    private static final Reply FAILED =
+            Reply.error(Problem.INTERNAL, "The node failed to handle the request; its log says why");
+
     private static final byte[] NO_BODY = {};
     private static final int LONGEST_AWAY_SECONDS = 8;
 
@@ -107,8 +110,8 @@ final class Exchange {
         if (!share.grow(chunk.length())) {
             throw BufferLimiter.full();
         }
-        // Most bodies are one chunk, which is ours to keep.
-        piece = piece == null ? chunk : piece.appendBuffer(chunk);
+        // A chunk may be a slice of another buffer, which cannot grow.
+        piece = (piece == null ? Buffer.buffer(chunk.length()) : piece).appendBuffer(chunk);
         if (piece.length() >= Content.PIECE_BYTES) {
             endPiece();
         }
@@ -203,7 +206,7 @@ final class Exchange {
             case UnavailableException e -> Reply.error(Problem.UNAVAILABLE, String.valueOf(e.getMessage()));
             case null, default -> {
                 LOG.error("{} {} failed", route.method(), route.path(), cause);
-                yield Reply.error(Problem.INTERNAL, "The node failed to handle the request; its log says why");
+                yield FAILED;
             }
         };
     }
@@ -213,6 +216,10 @@ final class Exchange {
             step.run();
         } catch (Rejection rejection) {
             reject(rejection.reply());
+        } catch (RuntimeException e) {
+            // Vert.x would only log it and go on, and what was left of the body would be served as all of it.
+            LOG.error("Receiving a request failed", e);
+            reject(FAILED);
         }
     }
 

@@ -151,6 +151,24 @@ class AcceptQueueTest {
     }
 
     @Test
+    void soDoesABodyThatWasPartlyReadAhead() throws IOException {
+        listenAndHold(new HttpServerOptions(), LONG);
+        List<Socket> all = sendMany(AcceptQueue.UNREAD_PER_LOOP, "first");
+        String body = "0123456789".repeat(2000);
+        all.add(connect());
+        all.getLast()
+                .getOutputStream()
+                .write(("POST /note HTTP/1.1\r\nHost: 127.0.0.1\r\nContent-Length: 20000\r\n\r\n" + body)
+                        .getBytes(UTF_8));
+        awaitAccepted();
+
+        held.countDown();
+
+        requireServed(all);
+        assertThat(served).contains(body);
+    }
+
+    @Test
     void aConnectionThatNoLoopTakesIsClosedUnanswered() throws IOException {
         listenAndHold(new HttpServerOptions(), Duration.ofSeconds(1));
         var _ = sendMany(AcceptQueue.UNREAD_PER_LOOP, "first");
@@ -169,7 +187,11 @@ class AcceptQueueTest {
             spentMillis.add(Long.valueOf(call.header(Headers.SPENT, "0")));
             return Reply.noContent();
         });
-        port = new Listener("a", List.of(route), new OpenGate(List.of()), limits)
+        Route withBody = Route.instant("POST /note", Route.Access.ANYONE, call -> {
+            served.add(new String(call.body(), UTF_8));
+            return Reply.noContent();
+        });
+        port = new Listener("a", List.of(route, withBody), new OpenGate(List.of()), limits)
                 .listen(vertx, options.setHost("127.0.0.1").setPort(0));
         CompletableFuture<Void> stuck = new CompletableFuture<>();
         vertx.runOnContext(_ -> {

@@ -222,8 +222,7 @@ public final class Shard implements Runnable {
         } catch (RuntimeException e) {
             Group.Client client = workload.groups().get(arrival.group()).client();
             errors.add(
-                    Workload.spell(client) + " " + Workload.spell(errand.operation()) + ": "
-                            + kindOf(e),
+                    Workload.spell(client) + " " + Workload.spell(errand.operation()) + ": " + kindOf(e),
                     String.valueOf(e.getMessage()));
             return Result.GAVE_UP;
         }
