@@ -40,10 +40,12 @@ tests:
       - {series: 'waybill_deletes_files{job="waybill", instance="a"}', values: 0x22}
       - {series: 'waybill_invariants_broken_total{job="waybill", instance="a"}', values: 0x15 1x7}
       - {series: 'waybill_collector_overdue_seconds{job="waybill", instance="a"}', values: 30000+60x22}
+      - {series: 'waybill_forked_tables{job="waybill", instance="a"}', values: 1x22}
+      - {series: 'waybill_unwatched_tables{job="waybill", instance="a"}', values: 1x22}
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 20m
-        exp_samples: [{value: 13}]
+        exp_samples: [{value: 15}]
 
   - name: A cluster whose nodes are all down has no leader
     interval: 1m

@@ -87,6 +87,19 @@ groups:
         annotations:
           summary: "A managed table on {{ $labels.instance }} still has files that should be gone. The node's log names it."
 
+      - alert: WaybillTableForked
+        expr: max by (job) (waybill_forked_tables) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The old catalog has taken commits to a table since its cut-over. `waybill cut-over status` names it."
+
+      - alert: WaybillSourceUnwatched
+        expr: sum by (job) (waybill_unwatched_tables) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The old catalog does not answer, so a fork would go unseen. If it is gone, run `waybill cut-over forget --force '*'`."
+
       - alert: WaybillNotTakenOver
         expr: min by (job) (waybill_deletes_files) == 0
         for: 15m

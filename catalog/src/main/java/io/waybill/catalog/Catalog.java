@@ -23,6 +23,11 @@ import io.waybill.catalog.keys.Ticket;
 import io.waybill.catalog.keys.Transaction;
 import io.waybill.catalog.loans.Borrower;
 import io.waybill.catalog.loans.Lender;
+import io.waybill.catalog.mirrors.CutOvers;
+import io.waybill.catalog.mirrors.ForkWatch;
+import io.waybill.catalog.mirrors.Mirrors;
+import io.waybill.catalog.mirrors.Source;
+import io.waybill.catalog.mirrors.Sources;
 import io.waybill.catalog.names.LeftGrants;
 import io.waybill.catalog.names.Listing;
 import io.waybill.catalog.names.Names;
@@ -124,20 +129,35 @@ public final class Catalog {
     private final Janitor janitor;
     private final Leases leases;
     private final UpkeepRequests upkeep;
+    private final Mirrors mirrors;
+    private final CutOvers cutOvers;
+    private final ForkWatch forks;
     private final WorkingMemory memory;
 
     /** What a node has once, however many warehouses it serves. */
-    private record Shared(Ledger ledger, WorkingMemory memory, SharedCaches caches, Platform platform) {}
+    private record Shared(
+            Ledger ledger, WorkingMemory memory, SharedCaches caches, Platform platform, Source.Opener sources) {}
+
+    /** One that can mirror no other catalog. */
+    public Catalog(Ledger replica, FileIO io, Settings settings, Platform platform, Function<Request, Reply> toOwner) {
+        this(replica, io, settings, platform, toOwner, Source.Opener.NONE);
+    }
 
     /**
      * The first warehouse's.
      *
      * @param toOwner serves a request at the owner of its {@linkplain #routeOf route}
      */
-    public Catalog(Ledger replica, FileIO io, Settings settings, Platform platform, Function<Request, Reply> toOwner) {
+    public Catalog(
+            Ledger replica,
+            FileIO io,
+            Settings settings,
+            Platform platform,
+            Function<Request, Reply> toOwner,
+            Source.Opener sources) {
         Ledger remembering = new RememberingLedger(replica, settings.cacheBytes() / 8);
-        Shared shared =
-                new Shared(remembering, new WorkingMemory(settings.workingBytes()), new SharedCaches(), platform);
+        Shared shared = new Shared(
+                remembering, new WorkingMemory(settings.workingBytes()), new SharedCaches(), platform, sources);
         this(WarehouseId.FIRST, shared, io, settings, toOwner);
     }
 
@@ -164,7 +184,11 @@ public final class Catalog {
         this.pipeline = new Pipeline(ledger, manifests, turns, borrower, platform, settings.cacheBytes() * 2 / 3);
         this.checks = new TableChecks(ledger, pipeline, manifests, memory, new Waits(platform));
         this.writes = new TableWrites(ledger, decider, pipeline, manifests, checks, platform.random());
-        this.reads = new TableReads(ledger, pipeline, turns, warehouse, checks);
+        Sources sources = new Sources(ledger, warehouse, shared.sources, settings.cacheBytes() / 8);
+        this.mirrors = new Mirrors(ledger, decider, warehouse, sources, platform.random());
+        this.cutOvers = new CutOvers(ledger, decider, sources, writes);
+        this.forks = new ForkWatch(ledger, sources);
+        this.reads = new TableReads(ledger, pipeline, turns, warehouse, checks, mirrors);
         this.history = new HistoryReads(ledger, checks);
         this.views = new Views(ledger, warehouse, platform.random());
         this.leases = new Leases(platform);
@@ -174,7 +198,8 @@ public final class Catalog {
 
     /** Another warehouse's catalog on this node, which shares this one's memory. */
     public Catalog beside(WarehouseId other, FileIO io, Settings settings, Function<Request, Reply> toOwner) {
-        Shared same = new Shared(shared.ledger, shared.memory, shared.caches.another(), shared.platform);
+        Shared same =
+                new Shared(shared.ledger, shared.memory, shared.caches.another(), shared.platform, shared.sources);
         return new Catalog(other, same, io, settings, request -> toOwner.apply(request.in(other)));
     }
 
@@ -283,6 +308,15 @@ public final class Catalog {
         inBackground(() -> pipeline.standby(memory).warm(isNextOwner));
     }
 
+    /** Compares some of the tables that were cut over with their sources. Call it about every half minute. */
+    public void watchSources(Predicate<TableIdentifier> owns) {
+        inBackground(() -> forks.sweep(owns));
+    }
+
+    public ForkWatch.Stats forks() {
+        return forks.stats();
+    }
+
     private static void inBackground(Runnable sweep) {
         try {
             sweep.run();
@@ -328,6 +362,10 @@ public final class Catalog {
                 upkeep.pause(request, Body.parse(request.body()).require());
             case ERASE_ROWS -> upkeep.erase(request);
             case SHOW_ERASURE -> janitor.erasures().of(request);
+            case LIST_MIRRORS -> forks.list();
+            case CHECK_SOURCE -> forks.check(request.table());
+            case READ_METADATA_FILE ->
+                mirrors.readFile(Body.parse(request.body()).require());
             case LIST_TABLES -> synced(rows -> Listing.of(rows, request, Names.Kind.TABLE));
             case LIST_VIEWS -> synced(rows -> Listing.of(rows, request, Names.Kind.VIEW));
             case LOAD_VIEW -> synced(rows -> Views.load(rows, request.table()));
@@ -441,6 +479,9 @@ public final class Catalog {
             case COMMIT_TRANSACTION -> writes.commitTransaction(request, body.require(), ticket);
             case CREATE_TABLE -> writes.create(request, body.require(), ticket);
             case REGISTER_TABLE -> writes.register(request, body.require(), ticket);
+            case MIRROR_TABLE -> mirrors.create(request, body.require(), ticket);
+            case CUT_OVER -> cutOvers.cutOver(request, body.require(), ticket);
+            case FORGET_SOURCE -> transact.apply(rows -> ForkWatch.forget(rows, request.table()));
             case UNREGISTER_TABLE -> writes.unregister(request, ticket);
             case RENAME_TABLE ->
                 transact.apply(rows -> TableNames.rename(rows, body.require(), request.caller(), currentMillis()));
@@ -466,8 +507,7 @@ public final class Catalog {
 
     private Decision drop(Request request, Ticket ticket) {
         boolean purges = request.flag("purgeRequested");
-        Function<Transaction, Outcome> freeName =
-                rows -> TableNames.drop(rows, request.table(), purges, request.caller(), latestMillis());
+        Function<Transaction, Outcome> freeName = rows -> TableNames.drop(rows, request, purges, latestMillis());
         return purges || request.flag("accept-loss")
                 ? decider.transact(ticket, freeName)
                 : pipeline.drops().withLastFile(ticket, request.table(), freeName);

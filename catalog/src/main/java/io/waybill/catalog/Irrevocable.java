@@ -49,7 +49,9 @@ final class Irrevocable {
                 return true;
             }
         }
-        return request.operation() == Operation.DROP_TABLE || request.operation() == Operation.UNREGISTER_TABLE;
+        return request.operation() == Operation.DROP_TABLE
+                || request.operation() == Operation.UNREGISTER_TABLE
+                || request.operation() == Operation.CUT_OVER;
     }
 
     /**

@@ -42,7 +42,13 @@ public enum Operation {
     PAUSE_UPKEEP(false),
     ERASE_ROWS(false),
     SHOW_ERASURE(false),
-    SHOW_COLLECTION(false);
+    SHOW_COLLECTION(false),
+    MIRROR_TABLE(true),
+    LIST_MIRRORS(false),
+    CUT_OVER(true),
+    CHECK_SOURCE(false),
+    FORGET_SOURCE(true),
+    READ_METADATA_FILE(false);
 
     private final boolean mutates;
 

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.reflect.Reflection;
+import io.waybill.catalog.mirrors.Source;
 import io.waybill.catalog.names.Overlaps;
 import io.waybill.ledger.FormatLevel;
 import io.waybill.ledger.Ledger;
@@ -74,6 +75,7 @@ final class TestCatalog {
     final AtomicInteger writes = new AtomicInteger();
     volatile Consumer<String> beforeRead = _ -> {};
     volatile Consumer<String> beforeWrite = _ -> {};
+    volatile Source.Opener sources = Source.Opener.NONE;
     /** By file, the error for whoever opens it. Its length can still be asked for, as in an archive. */
     final Map<String, String> unopenable = new ConcurrentHashMap<>();
 
@@ -169,7 +171,7 @@ final class TestCatalog {
 
     Catalog newNode(Ledger view, Function<Request, Reply> toOwner) {
         Settings settings = new Settings(List.of(warehouse), true, 64 << 20, 1000);
-        return new Catalog(view, io, settings, Platform.system(), toOwner);
+        return new Catalog(view, io, settings, Platform.system(), toOwner, it -> sources.open(it));
     }
 
     Catalog newNodeThatLists(Ledger view, ToLongFunction<String> writtenAtMillis) {

@@ -2,6 +2,7 @@ package io.waybill.cli;
 
 import io.waybill.cli.admin.BackupCommands;
 import io.waybill.cli.admin.ClusterCommands;
+import io.waybill.cli.admin.CutOverCommand;
 import io.waybill.cli.admin.EventsCommand;
 import io.waybill.cli.admin.GrantCommands;
 import io.waybill.cli.admin.GroupCommands;
@@ -47,7 +48,8 @@ import picocli.CommandLine.ScopeType;
             GroupCommands.class,
             GrantCommands.class,
             BackupCommands.class,
-            ImportCommand.class
+            ImportCommand.class,
+            CutOverCommand.class
         })
 public final class Main {
     private Main() {}

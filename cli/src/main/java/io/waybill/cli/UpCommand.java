@@ -1,7 +1,12 @@
 package io.waybill.cli;
 
+import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -77,6 +82,21 @@ final class UpCommand implements Callable<Integer> {
         if (zones != null) {
             plan.zones(zones);
         }
+        plan.config("secrets.keys", secretsKey());
         return detach ? plan.detached() : plan;
+    }
+
+    /** It lies beside the nodes' directories, so that a restore still has it. */
+    private String secretsKey() {
+        Path file = dir.path.resolve("secrets.key");
+        try {
+            if (Files.notExists(file)) {
+                Files.createDirectories(dir.path);
+                Files.writeString(file, UUID.randomUUID().toString() + UUID.randomUUID());
+            }
+            return Files.readString(file).strip();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 }

@@ -81,6 +81,11 @@ public enum FormatLevel {
         return isAtLeast(V4);
     }
 
+    /** A node of 0.5.0 could not read a mirror's name, and would delete files in its directories. */
+    public boolean hasMirrors() {
+        return isAtLeast(V4);
+    }
+
     public boolean isAtLeast(FormatLevel other) {
         return compareTo(other) >= 0;
     }

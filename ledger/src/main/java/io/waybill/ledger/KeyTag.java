@@ -22,6 +22,8 @@ public enum KeyTag {
     ERASED('Y'),
     VIEW_CREATOR('O'),
     CATALOG_PROPERTIES('P'),
+    /** Other catalogs, the tables that mirror theirs, and those tables' directories. */
+    MIRROR('m'),
 
     // Tables
     /** All parts of a table, by its id, which no other table of the cluster has. Only its own warehouse's rows lead to it. */

@@ -53,6 +53,7 @@ import io.waybill.server.scheduler.Scheduler;
 import io.waybill.server.security.AccessControl;
 import io.waybill.server.security.AuditLog;
 import io.waybill.server.security.Certificates;
+import io.waybill.server.sources.OpenSources;
 import io.waybill.server.warehouses.Catalogs;
 import io.waybill.server.warehouses.Fronts;
 import io.waybill.server.warehouses.OpenWarehouse;
@@ -115,6 +116,7 @@ public final class Node implements AutoCloseable {
     private final Router router;
     private final Platform platform;
     private final Secrets secrets;
+    private final OpenSources sources;
     private final OpenWarehouses warehouses;
     private final WarehouseEditor warehouseEditor;
     private final Catalogs catalogs;
@@ -168,6 +170,7 @@ public final class Node implements AutoCloseable {
         platform = Platform.system(this::commitDelay, metrics.costs()::payerOfCaller);
         WarehouseOpener opener = new WarehouseOpener(
                 config, security, secrets, ledger, access, metrics, halfOfTheCores(), seams.clock());
+        sources = new OpenSources(ledger, secrets, this::memberIds);
         warehouses = openWarehouses(ledger, opener);
         warehouseEditor = new WarehouseEditor(
                 ledger, access, new WarehouseSites(config, security.authenticates()), secrets, this::memberIds);
@@ -273,6 +276,7 @@ public final class Node implements AutoCloseable {
         all.addAll(cluster.routes());
         all.addAll(access.routes());
         all.addAll(new WarehouseApi(warehouseEditor).routes());
+        all.add(sources.route(warehouses::require));
         all.add(Route.of(
                 "GET /v1/events",
                 Route.Access.READER,
@@ -336,6 +340,7 @@ public final class Node implements AutoCloseable {
         Stream.of(Chore.values())
                 .flatMap(chore -> inEachWarehouse(liveness::owns, (catalog, owns) -> catalog.sweep(chore, owns)))
                 .forEach(sweep -> repeat(SWEEP_PAUSE, sweep));
+        inEachWarehouse(liveness::owns, Catalog::watchSources).forEach(sweep -> repeat(SWEEP_PAUSE, sweep));
         // The others are about to hand this node's tables back, so it cannot wait for a pause to pass.
         inEachWarehouse(liveness::isFirstOrNextOwner, Catalog::standBy).forEach(this::repeatFromTheStart);
         repeatFromTheStart(healthGauges::refresh);
@@ -375,7 +380,7 @@ public final class Node implements AutoCloseable {
     }
 
     private OpenWarehouses openWarehouses(Ledger ledger, WarehouseOpener opener) {
-        Catalog first = new Catalog(ledger, storage, config.catalog(), platform, this::askOwner);
+        Catalog first = new Catalog(ledger, storage, config.catalog(), platform, this::askOwner, sources);
         Runnable inProportion = HealthGauges.giveWayInProportion(this::commitDelay);
         return new OpenWarehouses(
                 ledger,
@@ -440,6 +445,7 @@ public final class Node implements AutoCloseable {
         raft.close();
         archive.close();
         warehouses.close();
+        sources.close();
         if (audit != null) {
             audit.close();
         }

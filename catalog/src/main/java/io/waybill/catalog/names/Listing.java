@@ -46,7 +46,7 @@ public final class Listing {
                 request,
                 Names.namesIn(namespace),
                 "identifiers",
-                row -> Names.kindOf(row) == kind,
+                row -> Names.kindOf(row).toClients() == kind,
                 (name, out) -> {
                     out.writeStartObject();
                     out.writeStringField("name", name);

@@ -25,7 +25,13 @@ public final class Names {
     /** A name's row starts with one of these. A table's goes on with its id. */
     public enum Kind {
         TABLE,
-        VIEW
+        VIEW,
+        /** Clients take it for a table, and the catalog's work on tables does not see it. See {@link Mirror}. */
+        MIRROR;
+
+        Kind toClients() {
+            return this == MIRROR ? TABLE : this;
+        }
     }
 
     private Names() {}
@@ -149,14 +155,15 @@ public final class Names {
     }
 
     private static String nounFor(byte[] row) {
-        return kindOf(row) == Kind.TABLE ? "Table" : "View";
+        return kindOf(row).toClients() == Kind.TABLE ? "Table" : "View";
     }
 
     public static void requireFree(byte @Nullable [] row, TableIdentifier name, Kind wanted) {
         if (row != null) {
             throw new Refusal(
                     Problem.ALREADY_EXISTS,
-                    nounFor(row) + (kindOf(row) == wanted ? "" : " with same name") + " already exists: " + name);
+                    nounFor(row) + (kindOf(row).toClients() == wanted.toClients() ? "" : " with same name")
+                            + " already exists: " + name);
         }
     }
 
@@ -168,6 +175,19 @@ public final class Names {
 
     public static Refusal noSuchNamespace(Namespace namespace) {
         return new Refusal(Problem.NO_SUCH_NAMESPACE, "Namespace does not exist: " + namespace);
+    }
+
+    /** The id in a name's row, for a request that only one of this catalog's own tables can serve. */
+    public static long requireTable(byte @Nullable [] row, TableIdentifier name) {
+        Long tableId = tableId(row);
+        if (tableId == null) {
+            throw noOwnTable(row, name);
+        }
+        return tableId;
+    }
+
+    public static Refusal noOwnTable(byte @Nullable [] row, TableIdentifier name) {
+        return Mirror.isIn(row) ? Mirror.refusal(name) : noSuchTable(name);
     }
 
     public static Refusal noSuchTable(TableIdentifier name) {

@@ -7,6 +7,7 @@ import io.waybill.ledger.Packer;
 import io.waybill.ledger.Rows;
 import io.waybill.ledger.Unpacker;
 import io.waybill.tables.Refusal;
+import io.waybill.tables.cleanup.ForeignDirectories;
 import io.waybill.tables.state.Definition;
 import io.waybill.tables.state.Definition.Placement;
 import io.waybill.tables.state.Footprint;
@@ -73,7 +74,7 @@ public final class Overlaps {
         this.byAdmin = byAdmin;
     }
 
-    /** Disregards a table that the transaction drops. */
+    /** Disregards a table or mirror that the transaction drops. */
     public void vacate(long tableId) {
         replaced.add(tableId);
     }
@@ -102,11 +103,43 @@ public final class Overlaps {
                                     + " Give each table a directory of its own, or have an admin of the catalog set %s=true")
                             .formatted(String.join(" or ", table.directories()), ALLOWED));
         }
+        requireApartFromMirrors(namespace, table);
         String location = Homes.canonical(table.placement.location());
         if (ViewDirectory.anyInside(transaction, location, view -> before == null || !holds(before, view))) {
             requireViewAllowed(namespace, table.placement.properties(), location);
         }
         placed.put(table.tableId, table.placement);
+    }
+
+    /** The same rule, with no exception for a copy, which would be a fork. */
+    private void requireApartFromMirrors(Namespace namespace, Extent table) {
+        List<ForeignDirectories.Entry> met =
+                new ArrayList<>(mirrorsAround(table.placement.territory().directories()));
+        met.addAll(ForeignDirectories.inside(
+                transaction.uncheckedRows(), table.placement.location(), transaction::require));
+        for (ForeignDirectories.Entry other : met) {
+            if (other.use() != ForeignDirectories.Use.FORK
+                    && other.id() != table.tableId
+                    && !replaced.contains(other.id())
+                    && (other.uuid().equalsIgnoreCase(table.placement.uuid())
+                            || !isAllowed(namespace, table.placement.properties()))) {
+                throw inSource(other);
+            }
+        }
+    }
+
+    private List<ForeignDirectories.Entry> mirrorsAround(List<String> directories) {
+        return directories.stream()
+                .flatMap(
+                        it -> ForeignDirectories.around(transaction.uncheckedRows(), it, transaction::require).stream())
+                .filter(it -> it.use() == ForeignDirectories.Use.LOCATION)
+                .toList();
+    }
+
+    private static Refusal inSource(ForeignDirectories.Entry mirror) {
+        return Refusal.badRequest(
+                "%s belongs to a table of another catalog, which is mirrored here. Cut that over, or choose a directory apart from it"
+                        .formatted(mirror.directory()));
     }
 
     /**
@@ -115,6 +148,11 @@ public final class Overlaps {
      * @param before null for a new view
      */
     public void placeView(@Nullable ViewDirectory before, ViewDirectory after, Map<String, String> properties) {
+        for (ForeignDirectories.Entry mirror : mirrorsAround(List.of(after.directory()))) {
+            if (!isAllowed(after.view().namespace(), properties)) {
+                throw inSource(mirror);
+            }
+        }
         for (long tableId : around(after.directory())) {
             Placement table = Definition.placement(transaction.uncheckedRows(), tableId);
             if (table != null && holds(table, after) && (before == null || !holds(table, before)) && isLive(tableId)) {

@@ -3,6 +3,7 @@ package io.waybill.catalog.names;
 import io.waybill.ledger.Rows;
 import io.waybill.protocol.Problem;
 import io.waybill.tables.Refusal;
+import io.waybill.tables.cleanup.ForeignDirectories;
 import io.waybill.tables.files.Locations;
 import io.waybill.tables.state.Definition;
 import io.waybill.tables.state.Footprint;
@@ -69,6 +70,13 @@ public record TableDirectories(List<String> own, List<String> former, boolean ma
                 managed);
     }
 
+    /** A mirror's, none of which may be written. */
+    public static TableDirectories of(Rows rows, Mirror mirror, Bounds bounds) {
+        List<String> all = outermost(mirror.directories());
+        all.forEach(directory -> requireOwn(rows, mirror.id(), mirror.uuid(), directory, bounds));
+        return new TableDirectories(List.of(), all, true);
+    }
+
     /** The directory that is kept for a staged table of this name, or null if that location is not. */
     public static @Nullable TableDirectories ofStaged(Rows rows, TableIdentifier name, String location, Bounds bounds) {
         if (!Homes.isStagedFor(name, location).holds(rows)) {
@@ -107,6 +115,8 @@ public record TableDirectories(List<String> own, List<String> former, boolean ma
         }
         Set<Long> inside = Footprint.tablesWithinReach(rows, tableId, directory, MAX_NEIGHBOURS);
         if (inside.size() > MAX_NEIGHBOURS
+                || ForeignDirectories.inside(rows, directory, _ -> {}).stream()
+                        .anyMatch(mirror -> mirror.use() != ForeignDirectories.Use.FORK && mirror.id() != tableId)
                 || inside.stream()
                         .filter(id -> id != tableId && !Dropped.isDropped(rows, id))
                         .flatMap(id -> directoriesUnlessCopy(rows, id, uuid))

@@ -2,6 +2,7 @@ package io.waybill.catalog.names;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.waybill.catalog.Caller;
+import io.waybill.catalog.Request;
 import io.waybill.catalog.events.Event;
 import io.waybill.catalog.keys.Outcome;
 import io.waybill.catalog.keys.Transaction;
@@ -58,8 +59,14 @@ public final class TableNames {
         return Outcome.done();
     }
 
-    public static Outcome drop(
-            Transaction transaction, TableIdentifier name, boolean purge, Caller caller, long nowMillis) {
+    public static Outcome drop(Transaction transaction, Request request, boolean purge, long nowMillis) {
+        TableIdentifier name = request.table();
+        Caller caller = request.caller();
+        Mirror mirror = Mirror.named(transaction, name);
+        if (mirror != null) {
+            mirror.drop(transaction, purge, request.flag("accept-loss"), caller);
+            return Outcome.done();
+        }
         long tableId = require(transaction, name, caller);
         new Dropped(name, tableId, nowMillis, purge).record(transaction);
         String uuid = Uuids.of(transaction, tableId);
@@ -133,10 +140,7 @@ public final class TableNames {
     }
 
     private static long require(Transaction transaction, TableIdentifier name, Caller caller) {
-        Long tableId = Names.tableId(transaction.get(Names.key(name)));
-        if (tableId == null) {
-            throw Names.noSuchTable(name);
-        }
+        long tableId = Names.requireTable(transaction.get(Names.key(name)), name);
         Creator.ofTable(tableId).requireIfDemanded(transaction, name, caller);
         return tableId;
     }

@@ -46,7 +46,7 @@ public final class Drops {
         this.warehouse = warehouse;
     }
 
-    /** @param freeName refuses unless the name is a table's, and the caller may drop that */
+    /** @param freeName refuses unless the name is a table's or a mirror's, and the caller may drop that */
     public Decision withLastFile(Ticket ticket, TableIdentifier name, Function<Transaction, Outcome> freeName) {
         List<Step> overtaken = new ArrayList<>();
         return pipeline.untilDecided(() -> {
@@ -76,7 +76,7 @@ public final class Drops {
             // If the name moves between this read and the next, the command is stale.
             Long tableId = Names.tableId(step.transaction().get(Names.key(name)));
             Outcome dropped = freeName.apply(step.transaction());
-            return tableId != null && joinWithWholeFile(step, lanes.of(tableId)) ? dropped : null;
+            return tableId == null || joinWithWholeFile(step, lanes.of(tableId)) ? dropped : null;
         } catch (Refusal refusal) {
             step.transaction().discardEdits();
             return Outcome.refused(refusal);

@@ -14,6 +14,8 @@ public record TableChange(TableIdentifier name, Naming naming, Change change) {
         ASSERT_CREATE,
         /** It goes to a new table, and any table that had it is dropped. */
         TAKE_OVER,
+        /** It is a mirror's, and goes to a new table. */
+        CUT_OVER,
         /** The table is dropped with this version. */
         RELEASE
     }

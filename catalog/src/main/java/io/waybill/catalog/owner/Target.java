@@ -14,6 +14,7 @@ import io.waybill.catalog.names.Homes;
 import io.waybill.catalog.names.Inherited;
 import io.waybill.catalog.names.LeftGrants;
 import io.waybill.catalog.names.Managed;
+import io.waybill.catalog.names.Mirror;
 import io.waybill.catalog.names.Names;
 import io.waybill.catalog.names.Naming;
 import io.waybill.catalog.names.Overlaps;
@@ -82,7 +83,7 @@ final class Target {
                 Names.key(change.name()),
                 Naming.of(transaction.uncheckedRows(), change.name()).row());
         this.namedId = Names.tableId(nameRow);
-        if (creates() && (nameRow == null || (namedId != null && change.naming() == TableChange.Naming.TAKE_OVER))) {
+        if (creates() && mayTakeName()) {
             Lane fresh;
             do {
                 fresh = lanes.of(random.nextLong(1, MAX_TABLE_ID));
@@ -91,6 +92,14 @@ final class Target {
         } else {
             this.lane = namedId == null ? null : lanes.of(namedId);
         }
+    }
+
+    private boolean mayTakeName() {
+        return switch (change.naming()) {
+            case CUT_OVER -> Mirror.isIn(nameRow);
+            case TAKE_OVER -> nameRow == null || namedId != null;
+            default -> nameRow == null;
+        };
     }
 
     Change change() {
@@ -319,7 +328,7 @@ final class Target {
             Names.requireFree(nameRow, name, Names.Kind.TABLE);
         }
         if (draft == null || (draft.isNew() && !creates())) {
-            throw Names.noSuchTable(name);
+            throw Names.noOwnTable(nameRow, name);
         }
         if (creates()) {
             Names.requireValid(transaction, name);
@@ -340,6 +349,9 @@ final class Target {
         Protection.checkCommit(transaction, caller, name, before, draft);
         if (creates() && namedId != null) {
             overlaps.vacate(namedId);
+        }
+        if (change.naming() == TableChange.Naming.CUT_OVER && change() instanceof Import file) {
+            overlaps.vacate(Mirror.handOver(transaction, name, file.metadata()));
         }
         if (registers()) {
             overlaps.bringBack(
@@ -422,7 +434,7 @@ final class Target {
                 switch (change.naming()) {
                     case KEEP -> Event.of(name(), uuid, effect);
                     case RELEASE -> Event.of(Event.Kind.UNREGISTER_TABLE, name(), uuid);
-                    case CREATE, ASSERT_CREATE, TAKE_OVER ->
+                    case CREATE, ASSERT_CREATE, TAKE_OVER, CUT_OVER ->
                         Event.of(
                                 registers() ? Event.Kind.REGISTER_TABLE : Event.Kind.CREATE_TABLE,
                                 name(),

@@ -122,10 +122,6 @@ public final class HistoryReads {
     }
 
     private static long tableId(Request request, Rows rows) {
-        Long tableId = Names.tableId(rows.get(Names.key(request.table())));
-        if (tableId == null) {
-            throw Names.noSuchTable(request.table());
-        }
-        return tableId;
+        return Names.requireTable(rows.get(Names.key(request.table())), request.table());
     }
 }

@@ -88,10 +88,6 @@ public record JointLoad(Ledger ledger, Pipeline pipeline, TableChecks checks, Ta
     }
 
     private static long resolve(Rows rows, TableIdentifier name) {
-        Long tableId = Names.tableId(rows.get(Names.key(name)));
-        if (tableId == null) {
-            throw Names.noSuchTable(name);
-        }
-        return tableId;
+        return Names.requireTable(rows.get(Names.key(name)), name);
     }
 }

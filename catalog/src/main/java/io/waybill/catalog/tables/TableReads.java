@@ -17,9 +17,11 @@ import io.waybill.catalog.Reply;
 import io.waybill.catalog.Request;
 import io.waybill.catalog.Waits;
 import io.waybill.catalog.keys.Transaction;
+import io.waybill.catalog.mirrors.Mirrors;
 import io.waybill.catalog.names.Dropped;
 import io.waybill.catalog.names.Inherited;
 import io.waybill.catalog.names.Managed;
+import io.waybill.catalog.names.Mirror;
 import io.waybill.catalog.names.Names;
 import io.waybill.catalog.names.Naming;
 import io.waybill.catalog.owner.Changed;
@@ -83,6 +85,7 @@ public final class TableReads {
     private final Turns turns;
     private final Warehouse warehouse;
     private final TableChecks checks;
+    private final Mirrors mirrors;
     private final Tokens tokens;
     private final Shown shown;
 
@@ -96,19 +99,24 @@ public final class TableReads {
         }
     }
 
-    public TableReads(Ledger ledger, Pipeline pipeline, Turns turns, Warehouse warehouse, TableChecks checks) {
+    public TableReads(
+            Ledger ledger, Pipeline pipeline, Turns turns, Warehouse warehouse, TableChecks checks, Mirrors mirrors) {
         this.ledger = ledger;
         this.pipeline = pipeline;
         this.turns = turns;
         this.warehouse = warehouse;
         this.checks = checks;
+        this.mirrors = mirrors;
         this.tokens = new Tokens(ledger);
         this.shown = new Shown(ledger);
     }
 
     public Reply exists(Request request) {
         Loads.awaitReadIndex(ledger);
-        resolve(request.table(), Naming.of(ledger.rows(), request.table()));
+        Naming naming = Naming.of(ledger.rows(), request.table());
+        if (naming.tableId() == null && !Mirror.isIn(naming.row())) {
+            throw Names.noSuchTable(request.table());
+        }
         return Reply.noContent();
     }
 
@@ -221,7 +229,7 @@ public final class TableReads {
     private Reply historyUntil(Request request) {
         Loads.awaitReadIndex(ledger);
         return pipeline.untilDecided(() -> {
-            TableState table = newest(request.table(), false);
+            TableState table = newest(request.table(), Naming.of(ledger.rows(), request.table()), false);
             if (table == null) {
                 return null;
             }
@@ -377,14 +385,17 @@ public final class TableReads {
         Loads.awaitReadIndex(ledger);
         turns.beforeLoad(request.table(), request.caller().client());
         return pipeline.untilDecided(() -> {
-            TableState table = newest(request.table(), withFile);
+            Naming naming = Naming.of(ledger.rows(), request.table());
+            if (Mirror.isIn(naming.row())) {
+                return mirrors.load(request);
+            }
+            TableState table = newest(request.table(), naming, withFile);
             return table == null ? null : render.apply(table);
         });
     }
 
     /** Null if the table lost the name meanwhile, since the version may have been made under another. */
-    private @Nullable TableState newest(TableIdentifier name, boolean withFile) {
-        Naming naming = Naming.of(ledger.rows(), name);
+    private @Nullable TableState newest(TableIdentifier name, Naming naming, boolean withFile) {
         long tableId = resolve(name, naming);
         checks.beforeLoad(name, tableId);
         TableState table = withFile ? pipeline.loaded(tableId, windows(name)) : pipeline.committed(tableId);
@@ -397,7 +408,7 @@ public final class TableReads {
     private static long resolve(TableIdentifier name, Naming naming) {
         Long tableId = naming.tableId();
         if (tableId == null) {
-            throw Names.noSuchTable(name);
+            throw Names.noOwnTable(naming.row(), name);
         }
         return tableId;
     }

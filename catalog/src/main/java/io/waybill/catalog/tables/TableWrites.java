@@ -227,10 +227,18 @@ public final class TableWrites {
     public Decision register(Request request, JsonNode body, Ticket ticket) {
         TableIdentifier name = nameIn(request, body);
         String location = Refusal.ifInvalid(() -> JsonUtil.getString("metadata-location", body));
+        return register(request, name, location, flag(body, "overwrite") ? Naming.TAKE_OVER : Naming.CREATE, ticket);
+    }
+
+    /** Registers a file in place of the mirror that the request names. */
+    public Decision cutOver(Request request, String location, Ticket ticket) {
+        return register(request, request.table(), location, Naming.CUT_OVER, ticket);
+    }
+
+    private Decision register(Request request, TableIdentifier name, String location, Naming naming, Ticket ticket) {
         DeletionLocks locks = new DeletionLocks(ledger);
         Import file =
                 Import.ofFile(location, request.flag("accept-loss"), warehouse, locks, checks.deadlineOfRequest());
-        Naming naming = flag(body, "overwrite") ? Naming.TAKE_OVER : Naming.CREATE;
         long beganMillis = ledger.now();
         try {
             return commit(request, ticket, List.of(new TableChange(name, naming, file)), false);

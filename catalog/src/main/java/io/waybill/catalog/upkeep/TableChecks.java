@@ -180,10 +180,7 @@ public final class TableChecks {
      * Takes an operator's word that a table's files will not come back. If it was refused for older snapshots, its next search expires those. Any other is served as it is, and a search that is under way ends.
      */
     public Outcome accept(Transaction transaction, TableIdentifier name) {
-        Long tableId = Names.tableId(transaction.get(Names.key(name)));
-        if (tableId == null) {
-            throw Names.noSuchTable(name);
-        }
+        long tableId = Names.requireTable(transaction.get(Names.key(name)), name);
         long doubt = Gap.doubtOf(ledger);
         boolean wasAsked = CheckRow.isAboutHistory(transaction.get(CheckRow.key(tableId)));
         transaction.put(CheckRow.key(tableId), wasAsked ? CheckRow.consented(doubt) : CheckRow.checked(doubt));

@@ -243,10 +243,7 @@ public final class UpkeepRequests {
     }
 
     private static Subject read(Rows rows, TableIdentifier name) {
-        Long id = Names.tableId(rows.get(Names.key(name)));
-        if (id == null) {
-            throw Names.noSuchTable(name);
-        }
+        long id = Names.requireTable(rows.get(Names.key(name)), name);
         Map<String, String> own = requireNonNull(Definition.placement(rows, id)).properties();
         Inherited settings = Inherited.from(rows, name.namespace());
         return new Subject(

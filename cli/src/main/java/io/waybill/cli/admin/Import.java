@@ -1,193 +1,295 @@
 package io.waybill.cli.admin;
 
-import io.waybill.cli.Terminal;
-import java.io.PrintWriter;
-import java.time.Duration;
+import com.google.common.base.Suppliers;
+import io.waybill.catalog.mirrors.Mirrors;
+import io.waybill.cli.Failure;
+import io.waybill.cli.NodeClient;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.EnumMap;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.exceptions.AlreadyExistsException;
 import org.apache.iceberg.exceptions.BadRequestException;
-import org.apache.iceberg.exceptions.NoSuchNamespaceException;
-import org.apache.iceberg.exceptions.RESTException;
 import org.apache.iceberg.rest.RESTCatalog;
 import org.apache.iceberg.view.BaseView;
+import org.apache.iceberg.view.ViewMetadata;
+import org.jspecify.annotations.Nullable;
 
-/** Registers one catalog's tables and views in another. It keeps no state: what the target holds is how far it got. */
+/** Registers or mirrors one catalog's tables in another. It keeps no state: what the target holds is how far it got. */
 final class Import {
-    static final int TABLES_AT_ONCE = 16;
-    private static final Duration REPORT_EVERY = Duration.ofSeconds(1);
-    private static final Pattern NO_SUCH_ROUTE = Pattern.compile("code: (405|501)");
+    private static final String ALREADY_THERE = "already there";
 
-    private enum Result {
-        IMPORTED,
-        ALREADY_THERE,
-        FAILED
+    /** @param into what the selection's root is called in Waybill */
+    record Options(Selection selection, Namespace into, boolean follows, boolean isDryRun) {
+        Namespace inTarget(Namespace ofSource) {
+            return Selection.moved(ofSource, selection.root(), into);
+        }
+
+        /** Null for a name that no table of the source is given. Beside the selection, names are taken to be kept. */
+        @Nullable
+        Namespace inSource(Namespace ofTarget) {
+            return Selection.isWithin(into, ofTarget)
+                    ? Selection.moved(ofTarget, into, selection.root())
+                    : into.equals(selection.root()) ? ofTarget : null;
+        }
     }
 
-    private final RESTCatalog source;
-    private final RESTCatalog target;
-    private final PrintWriter out;
-    private final PrintWriter err;
-    private final Map<TableIdentifier, Supplier<Result>> tables = new LinkedHashMap<>();
-    private final Map<Result, Integer> counts = new EnumMap<>(Result.class);
-    private final Renamed renamed;
-    private final BiConsumer<Namespace, TableMetadata> requireRetention;
-    private boolean namespaceFailed;
-    private int done;
-    private long reportedNanos = System.nanoTime();
+    private record Item(TableIdentifier name, boolean isView) {}
 
-    Import(
-            RESTCatalog source,
-            RESTCatalog target,
-            BiConsumer<Namespace, TableMetadata> requireRetention,
-            PrintWriter out,
-            PrintWriter err) {
+    private final ImportSource source;
+    private final RESTCatalog target;
+    private final Supplier<NodeClient> nodes;
+    private final Options options;
+    private final Batch batch;
+    private final Predicate<TableIdentifier> isChosen;
+    private final Renamed renamed;
+    private final String done;
+    private final Queue<Item> items = new ConcurrentLinkedQueue<>();
+    private final Supplier<String> sourceId = Suppliers.memoize(this::storeSource);
+    private final Supplier<Set<String>> cutOver = Suppliers.memoize(this::listCutOver);
+
+    /** The namespaces that Waybill has, and the properties of those that only a dry run lacks. */
+    private final Set<Namespace> ready = ConcurrentHashMap.newKeySet();
+
+    private final Map<Namespace, Map<String, String>> planned = new ConcurrentHashMap<>();
+    private volatile boolean isIncomplete;
+
+    Import(ImportSource source, RESTCatalog target, Supplier<NodeClient> nodes, Options options, Batch batch) {
         this.source = source;
         this.target = target;
-        this.requireRetention = requireRetention;
-        this.out = out;
-        this.err = err;
-        this.renamed = new Renamed(source, target);
+        this.nodes = nodes;
+        this.options = options;
+        this.batch = batch;
+        this.isChosen = options.selection.test();
+        this.renamed = new Renamed(source, target, options::inSource);
+        this.done = options.isDryRun
+                ? (options.follows ? "to mirror" : "to import")
+                : options.follows ? "mirrored" : "imported";
     }
 
-    /** Returns whether every table in and under the namespace is now in the target. */
-    boolean run(Namespace root) {
-        out.println("Listing the tables.");
-        for (int depth = 1; depth < root.length(); depth++) {
-            copy(Namespace.of(Arrays.copyOf(root.levels(), depth)));
-        }
-        walk(root);
-        try (ExecutorService workers = Executors.newFixedThreadPool(TABLES_AT_ONCE)) {
-            tables.forEach((name, work) -> workers.execute(() -> count(attempt(name, work))));
-        }
-        report();
-        return !namespaceFailed && done == tables.size() && !counts.containsKey(Result.FAILED);
+    /** A namespace's properties in Waybill, or those that it would be given. */
+    Map<String, String> propertiesInTarget(Namespace namespace) {
+        Map<String, String> ofDryRun = planned.get(namespace);
+        return ofDryRun != null ? ofDryRun : target.loadNamespaceMetadata(namespace);
     }
 
-    private void walk(Namespace namespace) {
-        if (!namespace.isEmpty()) {
-            copy(namespace);
-            source.listTables(namespace).forEach(name -> tables.put(name, () -> importTable(name)));
-            viewsIn(namespace).forEach(name -> tables.put(name, () -> importView(name)));
+    /**
+     * Returns whether every chosen table is now in the target, or would be.
+     *
+     * @param requireRetention null if the source's tables inherit nothing
+     */
+    boolean run(@Nullable BiConsumer<Namespace, TableMetadata> requireRetention) {
+        if (options.follows && !options.isDryRun) {
+            var _ = sourceId.get();
         }
-        for (Namespace child : source.listNamespaces(namespace)) {
-            // A catalog without nested namespaces ignores the parent, and lists the top level again.
-            if (child.length() > namespace.length()) {
+        batch.say("Listing the tables.");
+        List<Namespace> level = list(options.selection.root());
+        while (!level.isEmpty()) {
+            Queue<Namespace> next = new ConcurrentLinkedQueue<>();
+            Batch.forEach(level, namespace -> {
                 try {
-                    walk(child);
+                    next.addAll(list(namespace));
                 } catch (RuntimeException e) {
-                    err.println(Terminal.safe("Namespace " + child + " is not imported in full: " + e.getMessage()));
-                    namespaceFailed = true;
+                    fail("Namespace " + namespace + " is not imported in full: "
+                            + source.settings().explain(e));
                 }
-            }
+            });
+            level = List.copyOf(next);
         }
+        options.selection
+                .unmatchedBy(items.stream().map(Item::name).toList())
+                .forEach(pattern -> fail("The source has nothing that matches " + pattern + "."));
+        List<Item> sorted = new ArrayList<>(items);
+        if (options.follows && sorted.removeIf(Item::isView)) {
+            batch.say("Views cannot be mirrored. Import them without --follow once their tables are cut over.");
+        }
+        sorted.sort(Comparator.comparing(item -> item.name.toString()));
+        return batch.run(
+                        sorted,
+                        options.follows ? "tables" : "tables and views",
+                        List.of(done, ALREADY_THERE),
+                        item -> Names.of(item.name),
+                        item -> bringIn(item, requireRetention))
+                && !isIncomplete;
     }
 
-    /** A source that does not list its endpoints is asked all the same, and may not know the route. */
-    private List<TableIdentifier> viewsIn(Namespace namespace) {
-        try {
-            return source.listViews(namespace);
-        } catch (NoSuchNamespaceException | UnsupportedOperationException | RESTException e) {
-            if (e instanceof RESTException
-                    && !(e instanceof BadRequestException)
-                    && !NO_SUCH_ROUTE.matcher(String.valueOf(e.getMessage())).find()) {
-                throw e;
+    /** Returns its children. */
+    private List<Namespace> list(Namespace namespace) {
+        if (!namespace.isEmpty()) {
+            List<Item> found = new ArrayList<>();
+            if (options.selection.patterns().isEmpty()) {
+                create(options.inTarget(namespace));
             }
-            out.println(Terminal.safe("The source lists no views in " + namespace + ": " + e.getMessage()));
-            return List.of();
+            source.catalog().listTables(namespace).forEach(name -> found.add(new Item(name, false)));
+            source.viewsIn(namespace, why -> batch.say("The source lists no views in " + namespace + ": " + why))
+                    .forEach(name -> found.add(new Item(name, true)));
+            found.removeIf(item -> !isChosen.test(item.name));
+            if (!found.isEmpty()) {
+                create(options.inTarget(namespace));
+            }
+            items.addAll(found);
         }
+        return source.childrenOf(namespace);
     }
 
-    private void copy(Namespace namespace) {
-        if (target.namespaceExists(namespace)) {
+    /** With those around it, and each with the properties that it has in the source. */
+    private void create(Namespace namespace) {
+        if (namespace.isEmpty() || ready.contains(namespace)) {
             return;
         }
-        Map<String, String> properties = new HashMap<>(source.loadNamespaceMetadata(namespace));
+        create(Namespace.of(Arrays.copyOf(namespace.levels(), namespace.length() - 1)));
+        if (!target.namespaceExists(namespace)) {
+            Namespace original = options.inSource(namespace);
+            Map<String, String> properties =
+                    original == null || original.isEmpty() ? new ConcurrentHashMap<>() : source.propertiesOf(original);
+            if (options.follows) {
+                properties.remove("location"); // New tables would go into the source's folders.
+            }
+            if (options.isDryRun) {
+                planned.put(namespace, properties);
+            } else {
+                create(namespace, properties);
+            }
+        }
+        ready.add(namespace);
+    }
+
+    private void create(Namespace namespace, Map<String, String> properties) {
         try {
             target.createNamespace(namespace, properties);
+        } catch (AlreadyExistsException _) {
+            // Two of its children were listed at once.
         } catch (BadRequestException e) {
-            String location = properties.remove("location");
-            if (location == null) {
+            if (properties.remove("location") == null) {
                 throw e;
             }
-            target.createNamespace(namespace, properties);
-            err.println(Terminal.safe("%s is copied without its location: %s".formatted(namespace, e.getMessage())));
+            create(namespace, properties);
+            batch.warn("%s is copied without its location: %s".formatted(namespace, e.getMessage()));
         }
     }
 
-    private Result attempt(TableIdentifier name, Supplier<Result> work) {
+    private String bringIn(Item item, @Nullable BiConsumer<Namespace, TableMetadata> requireRetention) {
+        TableIdentifier to = TableIdentifier.of(options.inTarget(item.name.namespace()), item.name.name());
         try {
-            return work.get();
+            boolean isNew = item.isView
+                    ? importView(item.name, to)
+                    : options.follows
+                            ? mirror(item.name, to, requireRetention)
+                            : importTable(item.name, to, requireRetention);
+            if (isNew && options.isDryRun) {
+                batch.say(Names.of(item.name) + (to.equals(item.name) ? "" : " as " + Names.of(to)));
+            }
+            return isNew ? done : ALREADY_THERE;
         } catch (RuntimeException e) {
-            err.println(Terminal.safe(name + ": " + e.getMessage()));
-            return Result.FAILED;
+            throw new Failure(source.settings().explain(e));
         }
     }
 
-    private Result importTable(TableIdentifier name) {
-        TableMetadata original = metadataOf(source.loadTable(name));
-        TableIdentifier copy = target.tableExists(name) ? name : renamed.tableFor(original);
+    private boolean importTable(
+            TableIdentifier name, TableIdentifier to, @Nullable BiConsumer<Namespace, TableMetadata> requireRetention) {
+        TableMetadata original = source.table(name);
+        TableIdentifier copy = target.tableExists(to) ? to : renamed.tableFor(original);
         if (copy != null) {
-            sayIfRenamed(name, copy);
-            Copies.require(original, metadataOf(target.loadTable(copy)));
-            return Result.ALREADY_THERE;
+            sayIfRenamed(name, to, copy);
+            TableMetadata held = metadataOf(target.loadTable(copy));
+            if (held.properties().containsKey(Mirrors.PROPERTY)) {
+                throw new Failure("Waybill mirrors it. Make it Waybill's own with `waybill cut-over`.");
+            }
+            Copies.require(original, held);
+            return false;
         }
-        requireRetention.accept(name.namespace(), original);
-        target.registerTable(name, original.metadataFileLocation());
-        return Result.IMPORTED;
+        if (requireRetention != null) {
+            requireRetention.accept(name.namespace(), original);
+        }
+        if (options.isDryRun) {
+            var _ = source.read(original.metadataFileLocation());
+        } else {
+            target.registerTable(to, original.metadataFileLocation());
+        }
+        return true;
     }
 
-    private Result importView(TableIdentifier name) {
-        BaseView original = (BaseView) source.loadView(name);
-        TableIdentifier copy = target.viewExists(name)
-                ? name
-                : renamed.viewFor(original.operations().current());
-        if (copy == null) {
-            target.registerView(name, original.operations().current().metadataFileLocation());
-            return Result.IMPORTED;
+    /** The nodes ask the source themselves. */
+    private boolean mirror(
+            TableIdentifier name, TableIdentifier to, @Nullable BiConsumer<Namespace, TableMetadata> requireRetention) {
+        if (cutOver.get().contains(Names.of(to))) {
+            return false;
         }
-        sayIfRenamed(name, copy);
-        Copies.require(
-                original.operations().current(),
-                ((BaseView) target.loadView(copy)).operations().current());
-        return Result.ALREADY_THERE;
+        if (requireRetention != null) {
+            requireRetention.accept(name.namespace(), source.table(name));
+        }
+        if (options.isDryRun) {
+            var _ = source.read(source.table(name).metadataFileLocation());
+            if (!target.tableExists(to)) {
+                return true;
+            } else if (!target.loadTable(to).properties().containsKey(Mirrors.PROPERTY)) {
+                throw new Failure("Waybill has a table of this name.");
+            }
+            return false;
+        }
+        Map<String, ?> body = Map.of("name", to.name(), "source", sourceId.get(), "original", Names.identifier(name));
+        return Batch.persistently(() -> nodes.get().post(Names.pathOf(to.namespace()) + "/mirrors", body))
+                .path("created")
+                .asBoolean();
     }
 
-    private void sayIfRenamed(TableIdentifier name, TableIdentifier copy) {
-        if (!copy.equals(name)) {
-            out.println(Terminal.safe(name + " is in Waybill as " + copy + "."));
+    private boolean importView(TableIdentifier name, TableIdentifier to) {
+        ViewMetadata original = source.view(name);
+        TableIdentifier copy = target.viewExists(to) ? to : renamed.viewFor(original);
+        if (copy != null) {
+            sayIfRenamed(name, to, copy);
+            Copies.require(
+                    original, ((BaseView) target.loadView(copy)).operations().current());
+        } else if (options.isDryRun) {
+            var _ = source.read(original.metadataFileLocation());
+        } else {
+            target.registerView(to, original.metadataFileLocation());
+        }
+        return copy == null;
+    }
+
+    private String storeSource() {
+        Map<String, ?> settings = Map.of(
+                "name",
+                source.settings().name(),
+                "properties",
+                source.settings().properties());
+        return nodes.get().post("/v1/sources", settings).path("source").asText();
+    }
+
+    private Set<String> listCutOver() {
+        return nodes.get()
+                .get("/v1/mirrors")
+                .path("tables")
+                .valueStream()
+                .filter(table -> table.has("last-file"))
+                .map(Names::ofTable)
+                .collect(Collectors.toSet());
+    }
+
+    private void sayIfRenamed(TableIdentifier name, TableIdentifier expected, TableIdentifier copy) {
+        if (!copy.equals(expected)) {
+            batch.say(name + " is in Waybill as " + copy + ".");
         }
     }
 
-    private synchronized void count(Result result) {
-        counts.merge(result, 1, Integer::sum);
-        if (++done < tables.size() && System.nanoTime() - reportedNanos > REPORT_EVERY.toNanos()) {
-            report();
-        }
-    }
-
-    private synchronized void report() {
-        reportedNanos = System.nanoTime();
-        out.printf(
-                "%d of %d tables and views: %d imported, %d already there, %d failed.%n",
-                done,
-                tables.size(),
-                counts.getOrDefault(Result.IMPORTED, 0),
-                counts.getOrDefault(Result.ALREADY_THERE, 0),
-                counts.getOrDefault(Result.FAILED, 0));
+    private void fail(String why) {
+        batch.warn(why);
+        isIncomplete = true;
     }
 
     static TableMetadata metadataOf(Table table) {

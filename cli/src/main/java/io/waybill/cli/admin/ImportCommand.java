@@ -1,27 +1,31 @@
 package io.waybill.cli.admin;
 
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
+import static java.util.Objects.requireNonNullElse;
 
-import com.google.common.base.Splitter;
+import com.google.common.base.Joiner;
+import com.google.common.base.Suppliers;
 import com.google.common.base.Throwables;
 import io.waybill.cli.Failure;
 import io.waybill.cli.NodeClient;
 import io.waybill.cli.Terminal;
 import io.waybill.client.WaybillCatalog;
 import io.waybill.protocol.Headers;
+import io.waybill.server.sources.SourceSettings;
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import org.apache.iceberg.CatalogProperties;
+import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.catalog.Namespace;
-import org.apache.iceberg.exceptions.NoSuchNamespaceException;
-import org.apache.iceberg.exceptions.RESTException;
 import org.apache.iceberg.inmemory.InMemoryFileIO;
 import org.apache.iceberg.rest.HTTPClient;
 import org.apache.iceberg.rest.RESTCatalog;
@@ -32,6 +36,7 @@ import org.apache.iceberg.rest.auth.AuthManagers;
 import org.apache.iceberg.rest.auth.AuthSession;
 import org.apache.iceberg.rest.responses.GetNamespaceResponse;
 import org.apache.iceberg.util.JsonUtil;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -43,27 +48,52 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "import",
         description = {
-            "Register every table and view of another Iceberg REST catalog, copying no files. Run it again to resume.",
-            "Stop that catalog's writers first."
+            "Register the tables and views of another Iceberg catalog, copying no files. Run it again to resume.",
+            "Stop that catalog's writers first, or give --follow."
         })
 public final class ImportCommand implements Callable<Integer> {
     @Spec
     private CommandSpec spec = CommandSpec.create();
 
-    @Parameters(paramLabel = "SOURCE", description = "The other catalog's URI.")
-    private URI source = URI.create("");
+    @Parameters(paramLabel = "SOURCE", description = "The other catalog's URI: https://..., jdbc:... or thrift://...")
+    private String source = "";
 
     @Option(
             names = "--uri",
+            split = ",",
+            paramLabel = "URI",
             defaultValue = Remote.DEFAULT_URI,
             description = "Waybill's nodes. Default: ${DEFAULT-VALUE}.")
-    private String target = "";
+    private List<URI> nodes = List.of();
 
     @Mixin
     private final Login login = new Login();
 
     @Option(names = "--namespace", paramLabel = "NAMESPACE", description = "Only this one and those in it.")
     private String namespace = "";
+
+    @Option(names = "--table", paramLabel = "NAMESPACE.TABLE", description = "Only these. A * stands for any text.")
+    private List<String> tables = new ArrayList<>();
+
+    @Option(
+            names = "--into",
+            paramLabel = "NAMESPACE",
+            description = "What --namespace is called in Waybill. Without --namespace, all go inside this one.")
+    private @Nullable String into;
+
+    @Option(
+            names = "--follow",
+            description = "Mirror the tables read-only, while the source goes on, until `waybill cut-over`.")
+    private boolean follows;
+
+    @Option(names = "--dry-run", description = "Say what would be brought in, and change nothing.")
+    private boolean isDryRun;
+
+    @Option(
+            names = "--source-name",
+            paramLabel = "NAME",
+            description = "The name that a JDBC catalog has in its engines' settings.")
+    private @Nullable String sourceName;
 
     @Option(
             names = "--source-property",
@@ -73,27 +103,66 @@ public final class ImportCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        PrintWriter out = spec.commandLine().getOut();
-        try (RESTCatalog from = new RESTCatalog();
-                RESTCatalog to = new WaybillCatalog()) {
-            connect(from, source.toString(), sourceProperties);
-            connect(to, target, login.clientProperties());
-            var before = new InheritedRetention(from, () -> propertiesOfSource(from.properties()));
-            var after = new InheritedRetention(to, this::propertiesOfTarget);
-            // Iceberg's protocol has no inheritance, so only a source that is Waybill is asked.
-            boolean inherits = from.properties().containsKey("header." + Headers.CLIENT);
+        SourceSettings settings = settings();
+        var options = new Import.Options(
+                new Selection(namespace, tables),
+                Names.namespace(requireNonNullElse(into, namespace)),
+                follows,
+                isDryRun);
+        if (options.into().isEmpty() && !namespace.isEmpty()) {
+            throw new Failure.Usage("--into needs a namespace.");
+        }
+        Supplier<NodeClient> client =
+                Suppliers.memoize(() -> login.apply(new NodeClient(nodes, Duration.ofMinutes(2))));
+        try (ImportSource from = new ImportSource(settings, client);
+                RESTCatalog to = connectToWaybill()) {
             var work = new Import(
                     from,
                     to,
-                    inherits ? (place, table) -> before.requireKeptBy(after, place, table) : (_, _) -> {},
-                    out,
-                    spec.commandLine().getErr());
-            List<String> levels = namespace.isEmpty() ? List.of() : Names.levels(namespace);
-            return work.run(Namespace.of(levels.toArray(String[]::new))) ? ExitCode.OK : ExitCode.SOFTWARE;
-        } catch (RESTException | NoSuchNamespaceException e) {
-            throw new Failure(
-                    "The import stopped, and can be run again: " + Terminal.safe(String.valueOf(e.getMessage())), e);
+                    client,
+                    options,
+                    new Batch(spec.commandLine().getOut(), spec.commandLine().getErr()));
+            BiConsumer<Namespace, TableMetadata> requireRetention = null;
+            // Iceberg's protocol has no inheritance, so only a source that is Waybill is asked.
+            if (from.catalog() instanceof RESTCatalog rest
+                    && rest.properties().containsKey("header." + Headers.CLIENT)) {
+                var before = new InheritedRetention(from::propertiesOf, () -> propertiesOfSource(rest.properties()));
+                var after = new InheritedRetention(
+                        work::propertiesInTarget,
+                        () -> JsonUtil.getStringMap("properties", client.get().get("/v1/catalog")));
+                requireRetention = (place, table) -> before.requireKeptBy(after, place, options.inTarget(place), table);
+            }
+            return work.run(requireRetention) ? ExitCode.OK : ExitCode.SOFTWARE;
+        } catch (Failure e) {
+            throw e;
+        } catch (RuntimeException | LinkageError e) {
+            throw new Failure("The import stopped, and can be run again: " + Terminal.safe(settings.explain(e)));
         }
+    }
+
+    private SourceSettings settings() {
+        Map<String, String> properties = new HashMap<>(sourceProperties);
+        properties.put(CatalogProperties.URI, source);
+        properties.replaceAll(
+                (_, value) -> value.startsWith("env:") ? variable(value.substring("env:".length())) : value);
+        SourceSettings settings = new SourceSettings(requireNonNullElse(sourceName, "import"), properties);
+        if (settings.type().equals("jdbc") && sourceName == null) {
+            throw new Failure.Usage(
+                    "A JDBC catalog needs --source-name, which is its catalog_name in the table iceberg_tables.");
+        } else if (settings.type().equals("rest")
+                && !properties.getOrDefault(CatalogProperties.URI, "").matches("https?://.+")) {
+            throw new Failure.Usage(
+                    "The source's URI begins with http://, https://, jdbc: or thrift://, unless a --source-property gives its type.");
+        }
+        return settings;
+    }
+
+    private static String variable(String name) {
+        String value = System.getenv(name);
+        if (value == null) {
+            throw new Failure.Usage("The environment has no variable " + name + ".");
+        }
+        return value;
     }
 
     /** A release that lacks the route has none. */
@@ -118,34 +187,20 @@ public final class ImportCommand implements Callable<Integer> {
         }
     }
 
-    private Map<String, String> propertiesOfTarget() {
-        List<URI> nodes = Splitter.on(',')
-                .trimResults()
-                .splitToStream(target)
-                .map(URI::create)
-                .toList();
-        NodeClient client = login.apply(new NodeClient(nodes, Duration.ofSeconds(30)));
-        return JsonUtil.getStringMap("properties", client.get("/v1/catalog"));
-    }
-
-    private static void connect(RESTCatalog catalog, String uri, Map<String, String> given) {
-        Map<String, String> properties = new HashMap<>(Map.of(
-                CatalogProperties.URI,
-                uri,
-                // Only the nodes read files, so this command needs no access to storage.
-                CatalogProperties.FILE_IO_IMPL,
-                InMemoryFileIO.class.getName(),
-                // Without this, Iceberg's client finds no views in a catalog that does not list its endpoints.
-                "view-endpoints-supported",
-                "true",
-                "rest.client.socket-timeout-ms",
-                "120000"));
-        properties.putAll(given);
+    private RESTCatalog connectToWaybill() {
+        String uris = Joiner.on(',').join(nodes);
+        Map<String, String> properties = new HashMap<>(login.clientProperties());
+        properties.put(CatalogProperties.URI, uris);
+        // Only the nodes read files, so this command needs no access to storage.
+        properties.put(CatalogProperties.FILE_IO_IMPL, InMemoryFileIO.class.getName());
+        properties.put("rest.client.socket-timeout-ms", "120000");
+        RESTCatalog catalog = new WaybillCatalog();
         try {
             catalog.initialize("import", properties);
+            return catalog;
         } catch (RuntimeException e) {
             throw new Failure(
-                    "Cannot use the catalog at " + uri + ": "
+                    "Cannot use the catalog at " + uris + ": "
                             + Throwables.getRootCause(e).getMessage(),
                     e);
         }

@@ -8,8 +8,11 @@ import com.google.common.net.PercentEscaper;
 import io.waybill.cli.Failure;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.catalog.TableIdentifier;
 
 /** Names as an operator types them: levels joined by dots, with a backslash before a dot or backslash in a level. */
 final class Names {
@@ -56,9 +59,34 @@ final class Names {
         return join(Stream.concat(table.path("namespace").valueStream(), Stream.of(table.path("name"))));
     }
 
+    static String of(TableIdentifier name) {
+        return escape(Stream.concat(Stream.of(name.namespace().levels()), Stream.of(name.name())));
+    }
+
+    /** The empty name stands for the whole catalog. */
+    static Namespace namespace(String name) {
+        List<String> levels = name.isEmpty() ? List.of() : levels(name);
+        if (levels.contains("") || name.indexOf(0) >= 0) {
+            throw new Failure.Usage("'" + name + "' is no namespace's name.");
+        }
+        return Namespace.of(levels.toArray(String[]::new));
+    }
+
+    static String pathOf(Namespace namespace) {
+        return "/v1/namespaces/" + encodeLevels(List.of(namespace.levels()));
+    }
+
+    /** As a request's body has it. */
+    static Map<String, ?> identifier(TableIdentifier name) {
+        return Map.of("namespace", List.of(name.namespace().levels()), "name", name.name());
+    }
+
     private static String join(Stream<JsonNode> levels) {
-        return levels.map(level -> level.asText().replaceAll("[.\\\\]", "\\\\$0"))
-                .collect(joining("."));
+        return escape(levels.map(JsonNode::asText));
+    }
+
+    private static String escape(Stream<String> levels) {
+        return levels.map(level -> level.replaceAll("[.\\\\]", "\\\\$0")).collect(joining("."));
     }
 
     private static String encodeLevels(List<String> levels) {

@@ -25,8 +25,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds by its UUID what an earlier import brought in, if it has another name in Waybill now. */
 final class Renamed {
-    private final RESTCatalog source;
+    private final ImportSource source;
     private final RESTCatalog target;
+    private final Function<Namespace, @Nullable Namespace> inSource;
     private final Supplier<Index> tables;
     private final Supplier<Index> views;
 
@@ -47,29 +48,34 @@ final class Renamed {
         }
     }
 
-    Renamed(RESTCatalog source, RESTCatalog target) {
+    Renamed(ImportSource source, RESTCatalog target, Function<Namespace, @Nullable Namespace> inSource) {
+        this.inSource = inSource;
         this.source = source;
         this.target = target;
-        this.tables = Suppliers.memoize(() -> index(target::listTables, name -> tableUuid(target, name)));
-        this.views = Suppliers.memoize(() -> index(target::listViews, name -> viewUuid(target, name)));
+        this.tables = Suppliers.memoize(
+                () -> index(target::listTables, name -> uuidOf(Import.metadataOf(target.loadTable(name)))));
+        this.views = Suppliers.memoize(() ->
+                index(target::listViews, name -> target.loadView(name).uuid().toString()));
     }
 
     @Nullable
     TableIdentifier tableFor(TableMetadata original) {
-        return tables.get().find(uuidOf(original), name -> tableUuid(source, name));
+        return tables.get().find(uuidOf(original), name -> uuidOf(source.table(namesake(name))));
     }
 
     @Nullable
     TableIdentifier viewFor(ViewMetadata original) {
-        return views.get().find(original.uuid(), name -> viewUuid(source, name));
+        return views.get()
+                .find(original.uuid(), name -> source.view(namesake(name)).uuid());
     }
 
-    private static String tableUuid(RESTCatalog catalog, TableIdentifier name) {
-        return uuidOf(Import.metadataOf(catalog.loadTable(name)));
-    }
-
-    private static String viewUuid(RESTCatalog catalog, TableIdentifier name) {
-        return catalog.loadView(name).uuid().toString();
+    /** What would have been imported under a name. */
+    private TableIdentifier namesake(TableIdentifier name) {
+        Namespace namespace = inSource.apply(name.namespace());
+        if (namespace == null || namespace.isEmpty()) {
+            throw new NoSuchNamespaceException("Nothing is imported into %s", name.namespace());
+        }
+        return TableIdentifier.of(namespace, name.name());
     }
 
     private static String uuidOf(TableMetadata table) {
@@ -86,7 +92,7 @@ final class Renamed {
 
     private Index index(Function<Namespace, List<TableIdentifier>> list, Function<TableIdentifier, String> uuidOf) {
         Index found = new Index(new ConcurrentHashMap<>(), new ConcurrentLinkedQueue<>());
-        try (ExecutorService workers = Executors.newFixedThreadPool(Import.TABLES_AT_ONCE)) {
+        try (ExecutorService workers = Executors.newFixedThreadPool(Batch.AT_ONCE)) {
             below(Namespace.empty())
                     .flatMap(namespace -> unlessDropped(() -> list.apply(namespace)))
                     .forEach(name -> workers.execute(() -> {

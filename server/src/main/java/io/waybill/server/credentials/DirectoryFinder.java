@@ -8,10 +8,12 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Iterables;
 import io.waybill.catalog.Drills;
 import io.waybill.catalog.Principal;
+import io.waybill.catalog.keys.Transaction;
 import io.waybill.catalog.names.Dropped;
 import io.waybill.catalog.names.FormerName;
 import io.waybill.catalog.names.LastUsers;
 import io.waybill.catalog.names.Managed;
+import io.waybill.catalog.names.Mirror;
 import io.waybill.catalog.names.Names;
 import io.waybill.catalog.names.Namespaces;
 import io.waybill.catalog.names.TableDirectories;
@@ -57,7 +59,13 @@ final class DirectoryFinder {
 
     record Found(@Nullable String uuid, TableDirectories directories, boolean staged) {
         Permit permit(Principal principal, Privilege privilege, TableIdentifier name) {
-            return new Permit(principal, privilege, name, uuid, directories, staged);
+            return new Permit(
+                    principal,
+                    directories.own().isEmpty() && uuid != null ? Privilege.READ : privilege,
+                    name,
+                    uuid,
+                    directories,
+                    staged);
         }
     }
 
@@ -156,6 +164,10 @@ final class DirectoryFinder {
                     null,
                     new TableDirectories(kept.own(), kept.former(), Drills.forbidDeletion(ledger, kept.managed())),
                     true);
+        }
+        Mirror mirror = shown == null ? Mirror.named(new Transaction(rows), name) : null;
+        if (mirror != null) {
+            return new Found(mirror.uuid(), TableDirectories.of(rows, mirror, bounds), false);
         }
         // A swap may have landed since the owner's reply.
         Long tableId =

@@ -11,6 +11,7 @@ import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
 import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.core.instrument.binder.system.UptimeMetrics;
+import io.waybill.catalog.mirrors.ForkWatch;
 import io.waybill.ledger.raft.LogSyncs;
 import io.waybill.ledger.raft.RaftLedger;
 import io.waybill.ledger.raft.RaftStatus;
@@ -95,6 +96,16 @@ public record Gauges(
                 "retention.waiting.tables",
                 "This node's managed tables whose retention waits for a sink",
                 () -> catalog.upkeep().waitingRetentions());
+        add(
+                to,
+                "forked.tables",
+                "Tables whose source has taken a commit since their cut-over",
+                () -> catalog.sumOfForks(ForkWatch.Stats::forks));
+        add(
+                to,
+                "unwatched.tables",
+                "Tables whose source this node's last sweep could not ask for forks",
+                () -> catalog.sumOfForks(ForkWatch.Stats::unwatched));
         storage.bindTo(to);
         new JvmMemoryMetrics().bindTo(to);
         new UptimeMetrics().bindTo(to);

@@ -97,8 +97,15 @@ final class Needs {
             // A metadata file can name any location.
             case REGISTER_TABLE, REGISTER_VIEW ->
                 List.of(need(ADMIN, Scope.CATALOG), need(ADMIN, NamedScopes.tableIn(levels, body)));
-            case BORROW -> List.of(new Grant(request.caller().principal().name(), ADMIN, Scope.CATALOG));
+            case READ_METADATA_FILE, LIST_MIRRORS -> List.of(need(ADMIN, Scope.CATALOG));
+            // These use the login that the nodes have at another catalog.
+            case MIRROR_TABLE -> List.of(ofTheCluster(), need(ADMIN, NamedScopes.tableIn(levels, body)));
+            case BORROW, CUT_OVER, CHECK_SOURCE, FORGET_SOURCE -> List.of(ofTheCluster());
         };
+    }
+
+    private Grant ofTheCluster() {
+        return new Grant(request.caller().principal().name(), ADMIN, Scope.CATALOG);
     }
 
     private Scope parent() {

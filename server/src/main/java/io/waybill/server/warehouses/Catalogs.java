@@ -5,6 +5,7 @@ import io.waybill.catalog.Operation;
 import io.waybill.catalog.Reply;
 import io.waybill.catalog.Request;
 import io.waybill.catalog.keys.KeySpace;
+import io.waybill.catalog.mirrors.ForkWatch;
 import io.waybill.catalog.upkeep.Janitor;
 import io.waybill.catalog.warehouses.WarehouseLedger;
 import io.waybill.catalog.warehouses.WarehouseRows;
@@ -20,6 +21,7 @@ import java.time.Duration;
 import java.util.UUID;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.jspecify.annotations.Nullable;
@@ -100,6 +102,10 @@ public record Catalogs(Ledger ledger, OpenWarehouses warehouses) {
                         Math.max(a.overdueMillis(), b.overdueMillis()),
                         a.waitingRetentions() + b.waitingRetentions()))
                 .orElseThrow();
+    }
+
+    public long sumOfForks(ToLongFunction<ForkWatch.Stats> part) {
+        return open().map(Catalog::forks).mapToLong(part).sum();
     }
 
     private Stream<Catalog> open() {

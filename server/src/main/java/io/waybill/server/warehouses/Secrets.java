@@ -31,7 +31,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 
 /**
- * Encrypts warehouses' storage secrets before they reach the log, and so the nodes' disks, backups and the archive. The keys are in
+ * Encrypts warehouses' storage secrets, and the settings of mirrored catalogs, before they reach the log, and so the nodes' disks, backups and the archive. The keys are in
  * the nodes' settings alone. A secret is stored as a JWE, with AES-256-GCM and its key's fingerprint.
  */
 public final class Secrets {
@@ -60,10 +60,10 @@ public final class Secrets {
     }
 
     /** Refuses to go on if some member could not read what this node encrypts. */
-    void requireSharedBy(Set<String> members, Rows rows) {
+    public void requireSharedBy(Set<String> members, Rows rows) {
         checkArgument(
                 !keys.isEmpty(),
-                "A warehouse's keys are stored encrypted. Give every node the same setting 'secrets.keys', of 32 or more random characters");
+                "Secrets are stored encrypted. Give every node the same setting 'secrets.keys', of 32 or more random characters");
         List<String> lacking = members.stream()
                 .filter(member -> !new String(declaredBy(member, rows), UTF_8)
                         .contains(keys.firstEntry().getKey()))
@@ -88,7 +88,7 @@ public final class Secrets {
         return changed;
     }
 
-    private String encrypt(String secret) {
+    public String encrypt(String secret) {
         JWEObject sealed = new JWEObject(
                 new JWEHeader.Builder(JWEAlgorithm.DIR, EncryptionMethod.A256GCM)
                         .keyID(keys.firstEntry().getKey())
@@ -102,7 +102,8 @@ public final class Secrets {
         return sealed.serialize();
     }
 
-    private String decrypt(String stored) {
+    /** @throws IllegalArgumentException if this node lacks the key */
+    public String decrypt(String stored) {
         try {
             JWEObject sealed = JWEObject.parse(stored);
             byte[] key = keys.get(sealed.getHeader().getKeyID());

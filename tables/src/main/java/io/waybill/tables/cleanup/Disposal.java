@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The one way in which the catalog deletes a file that a table has named, or could. It locks a batch of files, asks again
  * which of them may go, and deletes those. So a file goes only if it is unused at a position of the log at which it is
- * already locked.
+ * already locked. None goes from {@link ForeignDirectories}.
  */
 public record Disposal(PacedStorage storage, DeletionLocks locks) {
     /** Each batch has the commits that are in flight in its areas built again, and a node that dies bars one batch's names. */
@@ -41,9 +41,12 @@ public record Disposal(PacedStorage storage, DeletionLocks locks) {
             locks.during(batch.stream().flatMap(List::stream).toList(), lists, storage, deletions -> {
                 Predicate<String> mayGo = recheck.mayGo();
                 if (mayGo != null) {
+                    Predicate<String> isForeign =
+                            ForeignDirectories.holding(locks.ledger().rows());
                     for (List<String> stage : batch) {
                         List<String> left = deletions.deleteAll(stage.stream()
                                 .filter(mayGo)
+                                .filter(not(isForeign))
                                 .filter(not(storage.warehouse()::mayHaveUnseenLinks))
                                 .toList());
                         if (!left.isEmpty()) {

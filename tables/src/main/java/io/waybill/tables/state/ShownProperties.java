@@ -116,7 +116,7 @@ public final class ShownProperties {
         return JsonUtil.getStringMap("properties", json);
     }
 
-    ObjectNode addTo(ObjectNode metadata) {
+    public ObjectNode addTo(ObjectNode metadata) {
         addToProperties(metadata.withObjectProperty("properties"));
         return metadata;
     }

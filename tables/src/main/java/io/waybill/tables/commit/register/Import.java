@@ -350,7 +350,7 @@ public final class Import implements Change {
     }
 
     /** Spells out what the spec lets a file leave unsaid, and returns whether there was anything. */
-    private static boolean repair(ObjectNode json) {
+    public static boolean repair(ObjectNode json) {
         boolean lacksUuid = json.path("format-version").asInt() == 1 && !json.hasNonNull("table-uuid");
         if (lacksUuid) {
             json.put("table-uuid", TableUuids.forLocation(json.path("location").asText()));

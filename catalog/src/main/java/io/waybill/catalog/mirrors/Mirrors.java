@@ -1,0 +1,186 @@
+package io.waybill.catalog.mirrors;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.util.concurrent.RateLimiter;
+import io.waybill.catalog.Operation;
+import io.waybill.catalog.Reply;
+import io.waybill.catalog.Request;
+import io.waybill.catalog.events.Event;
+import io.waybill.catalog.keys.Decider;
+import io.waybill.catalog.keys.Decision;
+import io.waybill.catalog.keys.Outcome;
+import io.waybill.catalog.keys.Ticket;
+import io.waybill.catalog.keys.Transaction;
+import io.waybill.catalog.names.Dropped;
+import io.waybill.catalog.names.Footprints;
+import io.waybill.catalog.names.LeftGrants;
+import io.waybill.catalog.names.Mirror;
+import io.waybill.catalog.names.Names;
+import io.waybill.catalog.names.Overlaps;
+import io.waybill.catalog.names.Uuids;
+import io.waybill.ledger.FormatLevel;
+import io.waybill.ledger.Ledger;
+import io.waybill.ledger.NonBlocking;
+import io.waybill.ledger.UnavailableException;
+import io.waybill.protocol.Problem;
+import io.waybill.tables.Refusal;
+import io.waybill.tables.files.Parallel;
+import io.waybill.tables.files.Warehouse;
+import io.waybill.tables.memory.Reservation;
+import io.waybill.tables.state.Definition.Placement;
+import io.waybill.tables.state.MetadataFiles;
+import io.waybill.tables.state.MetadataJson;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.catalog.TableIdentifierParser;
+import org.apache.iceberg.util.JsonUtil;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Creates {@link Mirror}s and serves their loads. No version is kept for later, since the source goes on expiring. */
+public final class Mirrors {
+    /** Every client is shown it on a mirror. */
+    public static final String PROPERTY = "waybill.mirror";
+
+    private static final Logger LOG = LoggerFactory.getLogger(Mirrors.class);
+
+    private final Ledger ledger;
+    private final Decider decider;
+    private final Warehouse warehouse;
+    private final Sources sources;
+    private final RandomGenerator random;
+    private final RateLimiter warnings = RateLimiter.create(0.1);
+
+    public Mirrors(Ledger ledger, Decider decider, Warehouse warehouse, Sources sources, RandomGenerator random) {
+        this.ledger = ledger;
+        this.decider = decider;
+        this.warehouse = warehouse;
+        this.sources = sources;
+        this.random = random;
+    }
+
+    /** It can be repeated, also with another address of the same source. */
+    public Decision create(Request request, JsonNode body, Ticket ticket) {
+        Footprints.complete(ledger);
+        if (!FormatLevel.inForce(ledger.rows()).hasMirrors()) {
+            throw new Refusal(Problem.UNPROCESSABLE, "Mirrors need every member to run 0.6.0 or later");
+        }
+        Mirror asked = Refusal.ifInvalid(() -> new Mirror(
+                TableIdentifier.of(request.namespace(), JsonUtil.getString("name", body)),
+                // No table has a negative id.
+                random.nextLong() | Long.MIN_VALUE,
+                SourceRows.parse(JsonUtil.getString("source", body)),
+                TableIdentifierParser.fromJson(JsonUtil.get("original", body)),
+                "",
+                List.of(),
+                Mirror.Stage.MIRRORED,
+                "",
+                ""));
+        Mirror earlier = Mirror.named(new Transaction(ledger.rows()), asked.name());
+        SourceFile file = sources.current(
+                earlier == null || !earlier.original().equals(asked.original()) ? asked : earlier.from(asked.source()));
+        if (file == null) {
+            throw new Refusal(Problem.NO_SUCH_TABLE, "The source has no table " + asked.original());
+        }
+        return decider.transact(ticket, transaction -> {
+            Mirror known = Mirror.named(transaction, asked.name());
+            boolean isKnown = known != null
+                    && known.original().equals(asked.original())
+                    && (known.source() == asked.source()
+                            || known.uuid().equals(file.placement().uuid()));
+            Mirror mirror = (known != null && isKnown ? known.from(asked.source()) : asked).placedAs(file.placement());
+            if (!isKnown) {
+                Names.take(transaction, mirror.name(), mirror.nameRow());
+            }
+            if (!mirror.equals(known)) {
+                SourceRows.use(transaction, mirror);
+                place(transaction, known, mirror, file.placement());
+            }
+            if (!isKnown) {
+                new LeftGrants(transaction, mirror.name()).admit(mirror.uuid());
+                transaction.announce(Event.of(Event.Kind.REGISTER_TABLE, mirror.name(), mirror.uuid()));
+            }
+            return Outcome.done(JsonUtil.mapper().createObjectNode().put("created", !isKnown));
+        });
+    }
+
+    /** After its read index. Returns null if the mirror has changed meanwhile, and the load must begin again. */
+    public @Nullable Reply load(Request request) {
+        if (request.parameters().containsKey("newest")) {
+            throw Mirror.refusal(request.table());
+        }
+        NonBlocking.leave();
+        Transaction seen = new Transaction(ledger.rows());
+        Mirror mirror = Mirror.named(seen, request.table());
+        if (mirror == null) {
+            return null;
+        }
+        try {
+            SourceFile file = current(mirror);
+            // What the source has after a cut-over says nothing about the table.
+            Parallel.await(ledger.sync());
+            if (!seen.conditions().stream().allMatch(it -> it.holds(ledger.rows()))) {
+                return null;
+            } else if (file == null) {
+                throw new Refusal(
+                        Problem.NO_SUCH_TABLE, "Table does not exist in the catalog that it mirrors: " + mirror.name());
+            } else if (!mirror.placedAs(file.placement()).equals(mirror)) {
+                // Its new directories must be spared and opened before anybody reads there.
+                place(seen, mirror, mirror.placedAs(file.placement()), file.placement());
+                var _ = Parallel.await(ledger.propose(seen.command(null)));
+                return null;
+            }
+            return request.operation() == Operation.LOAD_CHANGES
+                    ? file.asChanges()
+                    : file.asStandard(request.parameters().getOrDefault("if-none-match", ""));
+        } catch (Refusal refusal) {
+            throw refusal.problem() == Problem.BAD_REQUEST
+                    ? new Refusal(
+                            Problem.UNPROCESSABLE,
+                            "The source's table cannot be shown as %s. %s".formatted(mirror.name(), refusal.reason()))
+                    : refusal;
+        }
+    }
+
+    /** A table's or view's metadata file, so that an import needs no keys to storage. */
+    public Reply readFile(JsonNode body) {
+        String location = Refusal.ifInvalid(() -> JsonUtil.getString("metadata-location", body));
+        byte[] text = MetadataFiles.text(location, warehouse.read(location));
+        Reservation.takeToParse(text);
+        if (!Refusal.ifInvalid(() -> JsonUtil.parse(new String(text, UTF_8), json -> json.has("format-version")))) {
+            throw Refusal.badRequest(location + " is no metadata file");
+        }
+        return new Reply(200, Map.of(), text, false);
+    }
+
+    /** Readers are not told where the source is, or what it says. */
+    private @Nullable SourceFile current(Mirror mirror) {
+        try {
+            return sources.current(mirror);
+        } catch (UnavailableException e) {
+            if (warnings.tryAcquire()) {
+                LOG.warn("A mirror cannot be loaded: {}", MetadataJson.quote(mirror.name() + ": " + e.getMessage()));
+            }
+            throw new UnavailableException(mirror.name()
+                    + " mirrors a catalog that cannot say which version is current. The node's log has the cause");
+        }
+    }
+
+    private void place(Transaction transaction, @Nullable Mirror before, Mirror mirror, Placement table) {
+        warehouse.requireDirectory(table.location());
+        warehouse.requireClearOfOwnFiles(table.location());
+        // One that a cut-over has just made would be seen by its UUID, whatever it is called.
+        if (Uuids.tables(ledger.rows(), table.uuid()).stream().anyMatch(id -> !Dropped.isDropped(ledger.rows(), id))) {
+            throw Refusal.badRequest(
+                    "Waybill has a table of its own with the UUID " + table.uuid()
+                            + ". If an import brought it and nothing has written to it, drop it without a purge, and import again");
+        }
+        new Overlaps(transaction, true).place(mirror.name().namespace(), mirror.id(), null, table);
+        mirror.store(transaction, before);
+    }
+}

@@ -1,0 +1,81 @@
+package io.waybill.catalog.mirrors;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.waybill.catalog.keys.Transaction;
+import io.waybill.catalog.names.Mirror;
+import io.waybill.ledger.Edit;
+import io.waybill.ledger.KeyTag;
+import io.waybill.ledger.Packer;
+import io.waybill.ledger.Rows;
+import io.waybill.tables.Refusal;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** The catalogs that a warehouse mirrors. Any of a source's settings may hold a secret, so they are stored sealed, all in one. */
+public final class SourceRows {
+    private SourceRows() {}
+
+    public static Map<Long, String> all(Rows rows) {
+        Map<Long, String> all = new HashMap<>();
+        Packer prefix = KeyTag.MIRROR.key().tag('s');
+        rows.scan(prefix.pack(), prefix.packEnd(), (key, row) -> {
+            all.put(ByteBuffer.wrap(key).getLong(key.length - Long.BYTES), new String(row, UTF_8));
+            return true;
+        });
+        return all;
+    }
+
+    public static Edit put(long id, String sealed) {
+        return new Edit.Put(key(id), sealed.getBytes(UTF_8));
+    }
+
+    public static String spell(long id) {
+        return HexFormat.of().toHexDigits(id);
+    }
+
+    static long parse(String spelled) {
+        return HexFormat.fromHexDigitsToLong(spelled);
+    }
+
+    static @Nullable String sealed(Rows rows, long id) {
+        byte[] row = rows.get(key(id));
+        return row == null ? null : new String(row, UTF_8);
+    }
+
+    /** For a transaction that gives a source a mirror. It changes a row that {@link #forgetUnused} rests on. */
+    static void use(Transaction transaction, Mirror mirror) {
+        if (!transaction.exists(key(mirror.source()))) {
+            throw unknown();
+        }
+        transaction.put(useKey(mirror.source()), new Packer().fixed(mirror.id()).pack());
+    }
+
+    static Refusal unknown() {
+        return Refusal.badRequest("The warehouse has no such source. Run the import again");
+    }
+
+    /** Erases the settings of the sources that have had mirrors, and have none now, nor a table to watch. */
+    static void forgetUnused(Transaction transaction) {
+        Set<Long> unused = new TreeSet<>(all(transaction.uncheckedRows()).keySet());
+        unused.removeIf(id -> transaction.get(useKey(id)) == null);
+        if (!unused.isEmpty()) {
+            Mirror.forEach(transaction.uncheckedRows(), mirror -> unused.remove(mirror.source()));
+        }
+        unused.forEach(id -> transaction.edit(List.of(new Edit.Delete(key(id)), new Edit.Delete(useKey(id)))));
+    }
+
+    private static byte[] key(long id) {
+        return KeyTag.MIRROR.key().tag('s').fixed(id).pack();
+    }
+
+    private static byte[] useKey(long id) {
+        return KeyTag.MIRROR.key().tag('u').fixed(id).pack();
+    }
+}

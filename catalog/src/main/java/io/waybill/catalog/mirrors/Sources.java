@@ -1,0 +1,88 @@
+package io.waybill.catalog.mirrors;
+
+import io.waybill.catalog.names.Mirror;
+import io.waybill.ledger.Ledger;
+import io.waybill.ledger.UnavailableException;
+import io.waybill.tables.files.Warehouse;
+import io.waybill.tables.memory.SharedCaches;
+import io.waybill.tables.state.MetadataFiles;
+import java.util.regex.Pattern;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.jspecify.annotations.Nullable;
+
+/** Finds what a warehouse's sources have now. It asks them only where a table's file is, and reads that with the warehouse's keys. */
+public final class Sources {
+    /** A source may delete a metadata file as soon as it has the next. */
+    private static final int MAX_TRIES = 3;
+
+    /** A name that a table which is created again would have too. */
+    private static final Pattern REUSED_NAME = Pattern.compile(".*/v\\d+(\\.gz)?\\.metadata\\.json.*");
+
+    private final Ledger ledger;
+    private final Warehouse warehouse;
+    private final Source.Opener opener;
+    private final SharedCaches.Part<String, SourceFile> files;
+
+    public Sources(Ledger ledger, Warehouse warehouse, Source.Opener opener, long cacheBytes) {
+        this.ledger = ledger;
+        this.warehouse = warehouse;
+        this.opener = opener;
+        this.files = warehouse.caches().weighed("mirrored files", cacheBytes, SourceFile::weight);
+    }
+
+    Source of(Mirror mirror) {
+        String sealed = SourceRows.sealed(ledger.rows(), mirror.source());
+        if (sealed == null) {
+            throw SourceRows.unknown();
+        }
+        return opener.open(sealed);
+    }
+
+    /** The version that the source had at some moment during the call, or null if it has no such table. */
+    @Nullable
+    SourceFile current(Mirror mirror) {
+        for (int tries = 0; tries < MAX_TRIES; tries++) {
+            String location = locate(mirror);
+            if (location == null) {
+                return null;
+            }
+            SourceFile file = read(location);
+            if (file != null) {
+                return file;
+            }
+        }
+        throw new UnavailableException("The source names a metadata file that storage lacks");
+    }
+
+    /** The parked name comes first, since a writer may have created a table under the other. A rename may fall between any two calls. */
+    private @Nullable String locate(Mirror mirror) {
+        Source source = of(mirror);
+        if (mirror.stage() == Mirror.Stage.MIRRORED) {
+            return source.fileOf(mirror.original());
+        }
+        for (TableIdentifier name :
+                new TableIdentifier[] {mirror.parkedName(), mirror.original(), mirror.parkedName()}) {
+            String file = source.fileOf(name);
+            if (file != null) {
+                return file;
+            }
+        }
+        return null;
+    }
+
+    private @Nullable SourceFile read(String location) {
+        SourceFile known = files.get(location);
+        if (known != null) {
+            return known;
+        }
+        byte[] stored = warehouse.readIfPresent(location);
+        if (stored == null) {
+            return null;
+        }
+        SourceFile file = SourceFile.of(location, MetadataFiles.text(location, stored), ledger.rows());
+        if (!REUSED_NAME.matcher(location).matches()) {
+            files.put(location, file);
+        }
+        return file;
+    }
+}

@@ -1,0 +1,464 @@
+package io.waybill.catalog;
+
+import static io.waybill.catalog.TestCatalog.json;
+import static io.waybill.catalog.TestCatalog.metadata;
+import static io.waybill.catalog.TestCatalog.text;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.waybill.catalog.mirrors.Source;
+import io.waybill.catalog.mirrors.SourceRows;
+import io.waybill.catalog.names.Managed;
+import io.waybill.catalog.names.Overlaps;
+import io.waybill.ledger.Command;
+import io.waybill.ledger.Edit;
+import io.waybill.ledger.UnavailableException;
+import io.waybill.tables.cleanup.Orphans;
+import io.waybill.tables.state.CheckedProperties;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import org.apache.iceberg.BaseMetastoreTableOperations;
+import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.exceptions.NoSuchTableException;
+import org.apache.iceberg.io.FileIO;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A mirror shows what another catalog has now and changes nothing there, until a cut-over that loses no commit. */
+class MirrorsTest {
+    private static final TableIdentifier ORIGINAL = TableIdentifier.of("old", "t");
+    private static final String STOPPED = "{\"source-stopped\": true}";
+
+    /** It starts in the past, since Iceberg's library cannot commit to a table that is dated ahead of its clock. */
+    private final TestCatalog catalog = new TestCatalog(Duration.ofDays(-100));
+
+    private final Metastore source = new Metastore();
+    private final String home = catalog.warehouse + "/old/t";
+    private Table original;
+
+    /** Pointers by name. A test can act, or fail, before and after each call. */
+    private final class Metastore implements Source {
+        final Map<TableIdentifier, String> files = new ConcurrentHashMap<>();
+        Consumer<String> at = _ -> {};
+        boolean renamesAtomically = true;
+
+        @Override
+        public @Nullable String fileOf(TableIdentifier table) {
+            at.accept("look");
+            String file = files.get(table);
+            at.accept("looked");
+            return file;
+        }
+
+        @Override
+        public boolean renamesAtomically() {
+            return renamesAtomically;
+        }
+
+        @Override
+        public void rename(TableIdentifier from, TableIdentifier to) {
+            at.accept("rename");
+            files.put(to, files.remove(from));
+            at.accept("renamed");
+        }
+
+        @Override
+        public void release(TableIdentifier table) {
+            files.remove(table);
+        }
+
+        void once(String step, Runnable action) {
+            at = reached -> {
+                if (reached.equals(step)) {
+                    at = _ -> {};
+                    action.run();
+                }
+            };
+        }
+
+        Table create(TableIdentifier name, String location, Map<String, String> properties) {
+            var operations = new BaseMetastoreTableOperations() {
+                @Override
+                protected String tableName() {
+                    return name.toString();
+                }
+
+                @Override
+                public FileIO io() {
+                    return catalog.io;
+                }
+
+                @Override
+                protected void doRefresh() {
+                    if (currentMetadataLocation() != null && !files.containsKey(name)) {
+                        throw new NoSuchTableException("No table %s", name);
+                    }
+                    refreshFromMetadataLocation(files.get(name));
+                }
+
+                @Override
+                protected void doCommit(TableMetadata base, TableMetadata next) {
+                    files.put(name, writeNewMetadataIfRequired(base == null, next));
+                }
+            };
+            operations.commit(
+                    null, TableMetadata.newTableMetadata(TestCatalog.SCHEMA, TestCatalog.SPEC, location, properties));
+            return new BaseTable(operations, name.toString());
+        }
+    }
+
+    @BeforeEach
+    void mirrorATable() {
+        catalog.sources = _ -> source;
+        catalog.ledger
+                .propose(new Command(null, List.of(), List.of(SourceRows.put(7, "sealed"))))
+                .join();
+        original = source.create(ORIGINAL, home, Map.of());
+        appendInSource();
+        assertThat(json(mirror("t", ORIGINAL)).path("created").asBoolean()).isTrue();
+    }
+
+    @Test
+    void eachLoadShowsTheSourcesCurrentVersionAndForbidsCleanUps() {
+        Reply first = load(Map.of());
+        Map<String, String> held = Map.of("if-none-match", first.headers().get("ETag"));
+        assertThat(load(held).status()).isEqualTo(304);
+
+        long newest = appendInSource();
+
+        TableMetadata shown = metadata(load(held));
+        assertThat(shown.currentSnapshot().snapshotId()).isEqualTo(newest);
+        assertThat(shown.snapshots()).hasSize(2);
+        assertThat(shown.properties()).containsEntry("gc.enabled", "false");
+        assertThat(json(first).at("/config/s3.delete-enabled").asText()).isEqualTo("false");
+        JsonNode changes = json(catalog.get(catalog.other, Operation.LOAD_CHANGES, "t", Map.of()));
+        assertThat(changes.at("/named/0/snapshot-id").asLong()).isEqualTo(newest);
+        assertThat(text(catalog.get(catalog.other, Operation.LIST_TABLES, "", Map.of())))
+                .contains("\"t\"");
+        assertThat(catalog.get(catalog.other, Operation.TABLE_EXISTS, "t", Map.of())
+                        .status())
+                .isEqualTo(204);
+    }
+
+    @Test
+    void aLoadGets503WhileTheSourceIsSilentAndNeverAnEarlierVersion() {
+        assertThat(load(Map.of()).status()).isEqualTo(200);
+        source.once("look", () -> {
+            throw new UnavailableException("metastore-7.internal is down");
+        });
+
+        Reply reply = load(Map.of());
+
+        assertThat(reply.status()).isEqualTo(503);
+        assertThat(text(reply)).doesNotContain("metastore-7");
+    }
+
+    @Test
+    void aLoadAsksAgainIfTheSourceDeletesTheFileThatItNamed() {
+        appendInSource();
+        String named = source.files.get(ORIGINAL);
+        source.once("looked", () -> {
+            appendInSource();
+            catalog.io.deleteFile(named);
+        });
+
+        assertThat(metadata(load(Map.of())).snapshots()).hasSize(3);
+    }
+
+    @Test
+    void aLoadThatACutOverOvertakesShowsTheTable() {
+        source.once("look", () -> {
+            assertThat(cutOver("{}").status()).isEqualTo(204);
+            assertThat(check()).isEqualTo("closed");
+            catalog.append("t");
+        });
+
+        assertThat(metadata(load(Map.of())).snapshots()).hasSize(2);
+    }
+
+    @Test
+    void theSourcesClientSettingsDoNotReachReadersOfASecuredCluster() {
+        original.updateProperties().set("s3.signer.uri", "https://elsewhere").commit();
+        catalog.ledger
+                .propose(new Command(
+                        null, List.of(), List.of(new Edit.Put(CheckedProperties.securedKey(), new byte[0]))))
+                .join();
+
+        assertThat(metadata(load(Map.of())).properties()).doesNotContainKey("s3.signer.uri");
+    }
+
+    @ParameterizedTest
+    @EnumSource(
+            names = {
+                "APPEND",
+                "COMMIT_TABLE",
+                "UNREGISTER_TABLE",
+                "ACCEPT_TABLE",
+                "DROP_TABLE",
+                "LEASE_UPKEEP",
+                "ERASE_ROWS",
+                "RENAME_TABLE"
+            })
+    void aMirrorTakesNoChangeAndItsFoldersStayAsTheyAre(Operation operation) {
+        catalog.send(Operation.UPDATE_NAMESPACE, "", "{\"updates\": {\"waybill.profile\": \"streaming\"}}");
+        String body = switch (operation) {
+            case APPEND -> TestCatalog.appendOf(catalog.newFile(0)).toString();
+            case COMMIT_TABLE -> """
+                    {"requirements": [], "updates": [{"action": "set-properties", "updates": {"a": "b"}}]}""";
+            case RENAME_TABLE -> """
+                    {"source": {"namespace": ["db"], "name": "t"}, "destination": {"namespace": ["db"], "name": "u"}}""";
+            case LEASE_UPKEEP -> "{\"worker\": \"worker\", \"duration-ms\": 1000}";
+            default -> "{}";
+        };
+        Set<String> before = Set.copyOf(catalog.files);
+
+        Reply reply =
+                catalog.owner.handle(catalog.request(operation, "t", body).with(Map.of("purgeRequested", "true")));
+        sweepAfter(Duration.ofDays(30));
+
+        assertThat(text(reply)).contains("\"code\":422", "cut-over");
+        assertThat(catalog.files).isEqualTo(before);
+        assertThat(load(Map.of()).status()).isEqualTo(200);
+    }
+
+    @Test
+    void aPlainDropEndsTheMirrorAndLeavesTheSourceAlone() {
+        Set<String> before = Set.copyOf(catalog.files);
+
+        assertThat(catalog.send(Operation.DROP_TABLE, "t", "").status()).isEqualTo(204);
+        sweepAfter(Duration.ofDays(3));
+        catalog.owner.watchSources(_ -> true);
+
+        assertThat(load(Map.of()).status()).isEqualTo(404);
+        assertThat(catalog.files).isEqualTo(before);
+        assertThat(source.files).containsOnlyKeys(ORIGINAL);
+        assertThat(SourceRows.all(catalog.ledger.rows())).isEmpty();
+        assertThat(catalog.register("t", source.files.get(ORIGINAL)).status()).isEqualTo(200);
+    }
+
+    @Test
+    void nothingElseIsPlacedInAMirrorsFolder() {
+        String create = """
+                {"name": "u", "location": "%s", "schema": {"type": "struct", "fields": []}}""";
+        assertThat(List.of(
+                        catalog.register("copy", source.files.get(ORIGINAL)),
+                        mirror("second", ORIGINAL),
+                        catalog.send(Operation.CREATE_TABLE, "", create.formatted(home + "/data")),
+                        catalog.send(Operation.CREATE_TABLE, "", create.formatted(catalog.warehouse + "/old"))))
+                .allSatisfy(reply -> assertThat(text(reply)).contains("\"code\":400", "mirrored here"));
+    }
+
+    @Test
+    void aTableThatWaybillHasIsNotMirroredToo() {
+        catalog.create("own", Map.of());
+        TableIdentifier twin = TableIdentifier.of("old", "twin");
+        source.files.put(twin, catalog.load("own").metadataFileLocation());
+
+        assertThat(text(mirror("twin", twin))).contains("a table of its own");
+        assertThat(mirror("own", ORIGINAL).status()).isEqualTo(409);
+        assertThat(json(mirror("t", ORIGINAL)).path("created").asBoolean()).isFalse();
+    }
+
+    /** The purge is of an earlier import of the same files. */
+    @Test
+    void aPurgeSparesTheSourcesFiles() {
+        catalog.send(Operation.DROP_TABLE, "t", "");
+        catalog.register("imported", source.files.get(ORIGINAL));
+        catalog.owner.handle(
+                catalog.request(Operation.DROP_TABLE, "imported", "").with(Map.of("purgeRequested", "true")));
+        assertThat(mirror("t", ORIGINAL).status()).isEqualTo(200);
+        Set<String> before = Set.copyOf(catalog.files);
+
+        sweepAfter(Duration.ofDays(2));
+        sweepAfter(Duration.ofDays(1));
+
+        assertThat(catalog.files).containsAll(before);
+    }
+
+    @Test
+    void theCollectorSparesAPathThatTheSourceHasComeToShare() {
+        catalog.send(Operation.UPDATE_NAMESPACE, "", "{\"updates\": {\"%s\": \"true\"}}".formatted(Overlaps.ALLOWED));
+        String own = catalog.create("own", Map.of(Managed.PROPERTY, "true", Orphans.AGE, "604800000"))
+                .location();
+        original.updateProperties().set("write.data.path", own + "/data/theirs").commit();
+        assertThat(load(Map.of()).status()).isEqualTo(200);
+        sweepAfter(Duration.ZERO);
+        String theirs = write(own + "/data/theirs/f.parquet");
+        String orphan = write(own + "/data/f.parquet");
+
+        sweepAfter(Duration.ofDays(8));
+
+        assertThat(catalog.files).contains(theirs).doesNotContain(orphan);
+    }
+
+    @Test
+    void aCutOverTakesTheCommitThatCameJustBeforeTheSourceClosed() {
+        source.once("rename", this::appendInSource);
+
+        assertThat(cutOver("{}").status()).isEqualTo(204);
+
+        assertThat(source.files).doesNotContainKey(ORIGINAL);
+        assertThat(catalog.load("t").snapshots()).hasSize(2);
+        assertThat(catalog.load("t").properties()).doesNotContainKeys("gc.enabled", "waybill.mirror");
+        catalog.append("t");
+        catalog.owner.watchSources(_ -> true);
+        assertThat(source.files).isEmpty();
+        assertThat(check()).isEqualTo("closed");
+        assertThat(cutOver("{}").status()).isEqualTo(204);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"rename", "renamed"})
+    void anInterruptedCutOverServesLoadsAndCanBeRepeated(String step) {
+        source.once(step, () -> {
+            throw new UnavailableException("No reply");
+        });
+        assertThat(cutOver("{}").status()).isEqualTo(503);
+        catalog.failOver();
+
+        assertThat(metadata(load(Map.of())).snapshots()).hasSize(1);
+        assertThat(catalog.send(Operation.DROP_TABLE, "t", "").status()).isEqualTo(422);
+        assertThat(cutOver("{}").status()).isEqualTo(204);
+        assertThat(check()).isEqualTo("closed");
+    }
+
+    @Test
+    void aRefusedCutOverGivesTheSourceItsTableBack() {
+        String lost = original.currentSnapshot().manifestListLocation();
+        appendInSource();
+        catalog.io.deleteFile(lost);
+
+        assertThat(text(cutOver("{}"))).contains("\"code\":400", lost);
+
+        assertThat(source.files).containsOnlyKeys(ORIGINAL);
+        appendInSource();
+        assertThat(metadata(load(Map.of())).snapshots()).hasSize(3);
+    }
+
+    @Test
+    void aSourceThatCannotBeClosedNeedsTheOperatorsWord() {
+        source.renamesAtomically = false;
+
+        assertThat(text(cutOver("{}"))).contains("\"code\":422", "--source-stopped");
+        assertThat(cutOver(STOPPED).status()).isEqualTo(204);
+        assertThat(check()).isEqualTo("left-open");
+        assertThat(source.files).containsOnlyKeys(ORIGINAL);
+    }
+
+    @Test
+    void aLaterCommitInTheSourceIsReportedUntilItIsForgotten() {
+        cutOver(STOPPED);
+        appendInSource();
+
+        catalog.owner.watchSources(_ -> true);
+        source.files.clear();
+        catalog.other.watchSources(_ -> true);
+
+        assertThat(catalog.other.forks().forks()).isEqualTo(1);
+        assertThat(check()).isEqualTo("forked");
+        assertThat(catalog.send(Operation.FORGET_SOURCE, "t", "").status()).isEqualTo(204);
+        catalog.other.watchSources(_ -> true);
+        assertThat(catalog.other.forks().forks()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aTableIsPurgedLikeAnyOtherUnlessItHasForked(boolean forks) {
+        cutOver(STOPPED);
+        if (forks) {
+            appendInSource();
+        }
+        check();
+        Set<String> before = Set.copyOf(catalog.files);
+        catalog.owner.handle(catalog.request(Operation.DROP_TABLE, "t", "").with(Map.of("purgeRequested", "true")));
+
+        sweepAfter(Duration.ofDays(2));
+
+        assertThat(catalog.files).isEqualTo(forks ? before : Set.of());
+    }
+
+    @Test
+    void aTableThatAWriterCreatesAgainInAClosedSourceIsAFork() {
+        cutOver("{}");
+        assertThat(check()).isEqualTo("closed");
+
+        source.create(ORIGINAL, home, Map.of());
+
+        assertThat(check()).isEqualTo("forked");
+    }
+
+    @Test
+    void aCommitToTheRenamedTableIsAForkAndThatTableStays() {
+        cutOver("{}");
+        source.files.replaceAll((_, file) -> file + ".next");
+
+        assertThat(check()).isEqualTo("forked");
+        assertThat(source.files).hasSize(1);
+    }
+
+    @Test
+    void aClusterWithAnEarlierReleaseHasNoMirrors() {
+        TestCatalog mixed = TestCatalog.beforeUpgrade();
+
+        assertThat(text(mixed.send(Operation.MIRROR_TABLE, "", "{}"))).contains("every member");
+    }
+
+    private Reply mirror(String name, TableIdentifier of) {
+        return catalog.send(Operation.MIRROR_TABLE, "", """
+                {"name": "%s", "source": "7", "original": {"namespace": ["old"], "name": "%s"}}""".formatted(name, of.name()));
+    }
+
+    private Reply load(Map<String, String> parameters) {
+        return catalog.get(catalog.owner, Operation.LOAD_TABLE, "t", parameters);
+    }
+
+    private Reply cutOver(String body) {
+        return catalog.send(Operation.CUT_OVER, "t", body);
+    }
+
+    private String check() {
+        return json(catalog.send(Operation.CHECK_SOURCE, "t", ""))
+                .at("/tables/0/stage")
+                .asText();
+    }
+
+    private long appendInSource() {
+        DataFile file = DataFiles.builder(TestCatalog.SPEC)
+                .withPath(write(home + "/data/" + UUID.randomUUID() + ".parquet"))
+                .withPartitionPath("part=0")
+                .withFileSizeInBytes(1)
+                .withRecordCount(1)
+                .build();
+        original.newAppend().appendFile(file).commit();
+        return original.currentSnapshot().snapshotId();
+    }
+
+    private String write(String file) {
+        catalog.files.add(file);
+        catalog.io.addFile(file, new byte[1]);
+        return file;
+    }
+
+    private void sweepAfter(Duration time) {
+        catalog.advance(Duration.ofSeconds(1));
+        catalog.ledger.sync().join();
+        long writtenAt = catalog.ledger.now();
+        catalog.advance(time.plusSeconds(1));
+        catalog.ledger.sync().join();
+        catalog.newNodeThatLists(catalog.ledger, _ -> writtenAt).sweep(_ -> true);
+    }
+}

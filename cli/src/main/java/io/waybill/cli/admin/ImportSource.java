@@ -1,0 +1,116 @@
+package io.waybill.cli.admin;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.waybill.cli.Failure;
+import io.waybill.cli.NodeClient;
+import io.waybill.server.sources.SourceFiles;
+import io.waybill.server.sources.SourceSettings;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.catalog.Catalog;
+import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.catalog.SupportsNamespaces;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.catalog.ViewCatalog;
+import org.apache.iceberg.exceptions.BadRequestException;
+import org.apache.iceberg.exceptions.NoSuchNamespaceException;
+import org.apache.iceberg.exceptions.NoSuchViewException;
+import org.apache.iceberg.exceptions.RESTException;
+import org.apache.iceberg.view.BaseView;
+import org.apache.iceberg.view.ViewMetadata;
+
+/** The catalog that an import reads. Its metadata files are read through Waybill, so the command needs no keys to storage. */
+final class ImportSource implements Closeable {
+    private static final Pattern NO_SUCH_ROUTE = Pattern.compile("code: (405|501)");
+
+    private final SourceSettings settings;
+    private final Catalog catalog;
+    private final Supplier<NodeClient> waybill;
+
+    ImportSource(SourceSettings settings, Supplier<NodeClient> waybill) {
+        this.settings = settings;
+        this.waybill = waybill;
+        try {
+            this.catalog = settings.connect();
+        } catch (RuntimeException | LinkageError e) {
+            throw new Failure("Cannot use the source: " + settings.explain(e));
+        }
+    }
+
+    SourceSettings settings() {
+        return settings;
+    }
+
+    Catalog catalog() {
+        return catalog;
+    }
+
+    /** A catalog without nested namespaces ignores the parent, and lists the top level again. */
+    List<Namespace> childrenOf(Namespace parent) {
+        return namespaces().listNamespaces(parent).stream()
+                .filter(child -> child.length() > parent.length())
+                .toList();
+    }
+
+    Map<String, String> propertiesOf(Namespace namespace) {
+        Map<String, String> properties = new HashMap<>(namespaces().loadNamespaceMetadata(namespace));
+        properties.computeIfPresent("location", (_, it) -> it.startsWith(SourceSettings.NO_WAREHOUSE) ? null : it);
+        return properties;
+    }
+
+    /** A source that does not list its endpoints is asked all the same, and may not know the route. */
+    List<TableIdentifier> viewsIn(Namespace namespace, Consumer<String> ifUnsupported) {
+        try {
+            return catalog instanceof ViewCatalog views ? views.listViews(namespace) : List.of();
+        } catch (NoSuchNamespaceException | UnsupportedOperationException | RESTException e) {
+            if (e instanceof RESTException
+                    && !(e instanceof BadRequestException)
+                    && !NO_SUCH_ROUTE.matcher(String.valueOf(e.getMessage())).find()) {
+                throw e;
+            }
+            ifUnsupported.accept(settings.explain(e));
+            return List.of();
+        }
+    }
+
+    TableMetadata table(TableIdentifier name) {
+        return SourceFiles.readingBy(this::read, () -> Import.metadataOf(catalog.loadTable(name)));
+    }
+
+    ViewMetadata view(TableIdentifier name) {
+        if (!(catalog instanceof ViewCatalog views)) {
+            throw new NoSuchViewException("The source has no views");
+        }
+        return SourceFiles.readingBy(
+                this::read, () -> ((BaseView) views.loadView(name)).operations().current());
+    }
+
+    /** Fails unless the nodes can read the file. */
+    byte[] read(String location) {
+        return Batch.persistently(() -> waybill.get().post("/v1/metadata-file", Map.of("metadata-location", location)))
+                .toString()
+                .getBytes(UTF_8);
+    }
+
+    @Override
+    public void close() throws IOException {
+        if (catalog instanceof Closeable open) {
+            open.close();
+        }
+    }
+
+    private SupportsNamespaces namespaces() {
+        if (catalog instanceof SupportsNamespaces listable) {
+            return listable;
+        }
+        throw new Failure("The source cannot list its namespaces.");
+    }
+}
