@@ -1,5 +1,7 @@
 package io.waybill.ledger.store;
 
+import java.util.TreeSet;
+import java.util.NavigableSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -24,6 +26,9 @@ final class Batch {
     /** A hash table, never over half full, that holds one more than the index of each key's last change. */
     private int[] slots = new int[2 * abbreviations.length];
 
+    private final NavigableSet<byte[]> outsideTables = new TreeSet<>(Arrays::compareUnsigned);
+    private int sorted;
+
     void put(Space space, byte[] key, byte[] value) {
         add(new Change(space, key, value, null));
     }
@@ -47,9 +52,19 @@ final class Batch {
         return !rangeDeletions.isEmpty();
     }
 
-    /** The state as it is after this batch, which may still grow. */
+    /** The state as it is after this batch, which may still grow. It is for the thread that builds it. */
     View over(View base) {
-        return new Layers(List.of(this), _ -> true, base);
+        return new Layers(List.of(this), _ -> true, () -> deletesRanges() ? null : sortOutsideTables(), base);
+    }
+
+    /** They are sorted only once a scan asks, as hardly any commit's conditions do. */
+    private NavigableSet<byte[]> sortOutsideTables() {
+        for (; sorted < changes.size(); sorted++) {
+            if (changes.get(sorted).isOutsideTables()) {
+                outsideTables.add(changes.get(sorted).key);
+            }
+        }
+        return outsideTables;
     }
 
     /** The last change that covers a key, or null if the batch leaves it alone. */

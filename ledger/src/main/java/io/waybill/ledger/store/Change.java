@@ -31,6 +31,10 @@ final class Change implements Comparable<Change> {
         return space == keySpace && (end == null ? Arrays.equals(key, other) : Keys.within(other, key, end));
     }
 
+    boolean isOutsideTables() {
+        return space == Space.ROWS && !Keys.isOfATable(key);
+    }
+
     int bytes() {
         return key.length + (value == null ? 0 : value.length) + (end == null ? 0 : end.length);
     }

@@ -1,5 +1,6 @@
 package io.waybill.ledger.store;
 
+import io.waybill.ledger.KeyTag;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -18,6 +19,15 @@ final class Keys {
     /** Whether a key is in {@code [from, to)}, where a null {@code to} is the end of the space. */
     static boolean within(byte[] key, byte[] from, byte @Nullable [] to) {
         return Arrays.compareUnsigned(from, key) <= 0 && (to == null || Arrays.compareUnsigned(key, to) < 0);
+    }
+
+    static boolean isOfATable(byte[] key) {
+        return key.length > 0 && key[0] == KeyTag.TABLE.value();
+    }
+
+    /** Whether a range of rows lies under one tag, which is not the tables'. Keys there have long prefixes in common. */
+    static boolean isOutsideTables(Space space, byte[] from, byte @Nullable [] to) {
+        return space == Space.ROWS && to != null && from.length > 0 && to.length > 0 && from[0] == to[0] && !isOfATable(from);
     }
 
     /** The first eight bytes as a number. A key that sorts before another never has the greater one. */

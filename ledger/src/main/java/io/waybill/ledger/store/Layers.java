@@ -1,5 +1,7 @@
 package io.waybill.ledger.store;
 
+import java.util.function.Supplier;
+import java.util.NavigableSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,8 +17,10 @@ import org.jspecify.annotations.Nullable;
  * Batches, oldest first, laid over the state that they change.
  *
  * @param mayChange is false only for hashes and prefix hashes that no changed key has
+ * @param outsideTables gives at least the keys of the changes that are {@linkplain Change#isOutsideTables outside tables}, or null if a batch
+ *     deletes a range
  */
-record Layers(List<Batch> batches, LongPredicate mayChange, View base) implements View {
+record Layers(List<Batch> batches, LongPredicate mayChange, Supplier<@Nullable NavigableSet<byte[]>> outsideTables, View base) implements View {
     @Override
     public byte @Nullable [] get(Space space, byte[] key) {
         long hash = Keys.hash(key);
@@ -31,7 +35,7 @@ record Layers(List<Batch> batches, LongPredicate mayChange, View base) implement
 
     @Override
     public void scan(Space space, byte[] from, byte @Nullable [] to, BiPredicate<byte[], byte[]> visitor) {
-        if (leavesAlone(from, to)) {
+        if (leavesAlone(space, from, to)) {
             base.scan(space, from, to, visitor);
             return;
         }
@@ -54,11 +58,16 @@ record Layers(List<Batch> batches, LongPredicate mayChange, View base) implement
 
     /** The same batches over another view. */
     Layers on(View other) {
-        return new Layers(batches, mayChange, other);
+        return new Layers(batches, mayChange, outsideTables, other);
     }
 
     /** Whether it is certain, without a look into the batches, that none changes a key in {@code [from, to)}. */
-    boolean leavesAlone(byte[] from, byte @Nullable [] to) {
+    boolean leavesAlone(Space space, byte[] from, byte @Nullable [] to) {
+        NavigableSet<byte[]> changed = Keys.isOutsideTables(space, from, to) ? outsideTables.get() : null;
+        if (changed != null && !batches.isEmpty()) {
+            byte[] next = changed.ceiling(from);
+            return next == null || !Keys.within(next, from, to);
+        }
         long prefix = Keys.prefixHash(Keys.abbreviate(from));
         return batches.isEmpty()
                 || (prefix == Keys.prefixHash(Keys.greatestAbbreviationBefore(to)) && !mayChange.test(prefix));

@@ -1,5 +1,8 @@
 package io.waybill.ledger.store;
 
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.Arrays;
+import java.util.NavigableSet;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -17,6 +20,9 @@ final class Pile {
     /** It holds the hash and the prefix hash of each changed key. */
     private final BlockedBloomFilter changed = new BlockedBloomFilter(MAX_CHANGES * 3 / 2);
 
+    /** A commit has few such keys, and a prefix cannot tell them apart. */
+    private final NavigableSet<byte[]> outsideTables = new ConcurrentSkipListSet<>(Arrays::compareUnsigned);
+
     private boolean deletesRanges;
     private long changeCount;
     private long bytes;
@@ -28,7 +34,7 @@ final class Pile {
         for (Change change : batch.changes()) {
             changed.add(change.hash);
             changed.add(Keys.prefixHash(change.abbreviation));
-            bytes += change.bytes();
+            bytes += change.bytes(); if (change.isOutsideTables()) { outsideTables.add(change.key); }
         }
         changeCount += batch.changes().size();
         deletesRanges |= batch.deletesRanges();
@@ -47,7 +53,7 @@ final class Pile {
 
     /** Lays the batches that it has now over a view. */
     Layers over(View base) {
-        return new Layers(batches, hash -> deletesRanges || changed.mayHave(hash), base);
+        return new Layers(batches, hash -> deletesRanges || changed.mayHave(hash), () -> deletesRanges ? null : outsideTables, base);
     }
 
     List<Change> changes() {

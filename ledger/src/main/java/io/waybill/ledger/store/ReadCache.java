@@ -23,7 +23,8 @@ final class ReadCache {
     private final RowCache rows = new RowCache(Tuning.ROW_CACHE_BYTES);
     private final RowCache notes = new RowCache(Tuning.NOTE_CACHE_BYTES);
     private final SparseRows sparse = new SparseRows(Tuning.SPARSE_ROWS_BYTES);
-    private final Map<Space, PeriodFilters> filters = new ConcurrentHashMap<>();
+    private final EmptyRanges empty = new EmptyRanges();
+private final Map<Space, PeriodFilters> filters = new ConcurrentHashMap<>();
 
     byte @Nullable [] get(Space space, byte[] key, View stored) {
         if (space == Space.ROWS) {
@@ -37,16 +38,18 @@ final class ReadCache {
     }
 
     void scan(Space space, byte[] from, byte @Nullable [] to, BiPredicate<byte[], byte[]> visitor, View stored) {
-        if (space == Space.ROWS && sparse.isEmpty(from, to)) {
-            return;
-        }
+        byte[] rememberedEnd = Keys.isOutsideTables(space, from, to) ? to : null;
+        if ((space == Space.ROWS && sparse.isEmpty(from, to)) || (rememberedEnd != null && empty.isEmpty(from, rememberedEnd))) { return; }
+        long updates = empty.updates();
         boolean[] found = {false};
         stored.scan(space, from, to, (key, value) -> {
             found[0] = true;
             return visitor.test(key, value);
         });
         if (space == Space.ROWS && !found[0]) {
-            sparse.countMiss(from);
+            sparse.countMiss(from); }
+        if (rememberedEnd != null && !found[0]) {
+            empty.add(from, rememberedEnd, updates);
         }
     }
 
@@ -66,7 +69,8 @@ final class ReadCache {
                 filter.add(change.key);
             }
         }
-        sparse.update(changes, stored);
+        empty.update(changes);
+sparse.update(changes, stored);
     }
 
     void startFiltering(Space space, PeriodFilters filter) {
@@ -87,7 +91,7 @@ final class ReadCache {
     }
 
     private RowCache cacheOf(byte[] key) {
-        return key.length > 0 && key[0] == KeyTag.TABLE.value() ? tables : rows;
+        return Keys.isOfATable(key) ? tables : rows;
     }
 
     private byte @Nullable [] readRow(byte[] key, View stored) {

@@ -47,11 +47,11 @@ final class Tuning {
             .setKeepLogFileNum(4);
 
     private static final ColumnFamilyOptions ROWS =
-            family(filtered(new LRUCache(256 * MIB))).setMemtableMaxRangeDeletions(2000);
+            family(filtered(protecting(Math.max(256 * MIB, SHARE)))).setMemtableMaxRangeDeletions(2000);
 
     /** Notes are a fiftieth of each flush, and every few flushes rewrite their first level, so that is kept small. */
     private static final ColumnFamilyOptions NOTES =
-            family(filtered(new LRUCache(512 * MIB))).setMaxBytesForLevelBase(32 * MIB);
+            family(filtered(protecting(512 * MIB))).setMaxBytesForLevelBase(32 * MIB);
 
     /** Keys sort by time, so file ranges rule out nearly every file and no Bloom filter is needed. */
     private static final ColumnFamilyOptions KEYS = family(new BlockBasedTableConfig()
@@ -85,12 +85,17 @@ final class Tuning {
                 .setMemtableWholeKeyFiltering(true);
     }
 
+    /** Most of it is kept for indexes, filters and blocks that were read twice, so a poll or a scan pushes none of those out. */
+    private static Cache protecting(long bytes) {
+        return new LRUCache(bytes, -1, false, 0.75);
+    }
+
     /** Filters and indexes in small pieces inside the cache, so that memory is bounded however much is stored. */
     private static BlockBasedTableConfig filtered(Cache cache) {
         return new BlockBasedTableConfig()
                 .setBlockCache(cache)
                 .setFilterPolicy(new BloomFilter(10))
                 .setIndexType(IndexType.kTwoLevelIndexSearch)
-                .setPartitionFilters(true);
+                .setPartitionFilters(true).setCacheIndexAndFilterBlocksWithHighPriority(true);
     }
 }

@@ -1,5 +1,6 @@
 package io.waybill.ledger.store;
 
+import java.util.stream.Stream;
 import static io.waybill.ledger.store.Driver.EPOCH;
 import static io.waybill.ledger.store.Driver.bytes;
 import static io.waybill.ledger.store.Driver.edits;
@@ -36,6 +37,35 @@ class ReadCacheTest {
             loadAndCommit(log);
 
             assertThat(store.stats().reads() - before).isLessThan(COMMITS / 10);
+        }
+    }
+
+    @Test
+    void newTablesAskRocksDbOnlyAboutTheirOwnDirectories(@TempDir Path directory) {
+        try (Store store = Store.open(directory)) {
+            Driver log = new Driver(store);
+            // So many keys that the heap cannot hold all of the tag's.
+            for (int n = 0; n < 100; n++) {
+                log.apply(edits(put("Lelsewhere/" + n, "x".repeat(100_000))));
+            }
+            store.raiseFormat();
+            long before = store.stats().reads();
+
+            for (int n = 0; n < COMMITS; n++) {
+                String own = "Llake/db/t" + n + "/";
+                List<Condition> apart = Stream.concat(
+                                Stream.of(new Condition.Empty(bytes(own), bytes(own + "~"))),
+                                Stream.of(own + "metadata/", own, "Llake/db/", "Llake/")
+                                        .<Condition>map(outer -> new Condition.Empty(bytes(outer + "!"), bytes(outer + "#"))))
+                        .toList();
+                Command create = new Command(null, apart, List.of(put(own + "!" + n, "")));
+                assertThat(log.apply(create)).isEqualTo(new Verdict.Applied());
+            }
+
+            assertThat(store.stats().reads() - before).isLessThan(COMMITS * 3 / 2);
+            for (int n = 0; n < COMMITS; n++) {
+                assertThat(new Condition.Empty(bytes("Llake/db/t" + n + "/"), bytes("Llake/db/t" + n + "/~")).holds(store.rows())).isFalse();
+            }
         }
     }
 
