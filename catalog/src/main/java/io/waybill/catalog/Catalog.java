@@ -233,6 +233,11 @@ public final class Catalog {
         }
     }
 
+    /** See {@link TableReads#mayNeedNoOwner}. */
+    public boolean mayNeedNoOwner(Request request) {
+        return reads.mayNeedNoOwner(request);
+    }
+
     /** Serves a request on the calling thread, which it may block for seconds. */
     public Reply handle(Request request) {
         try {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.waybill.catalog.MeteredNode.Cost;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -53,7 +54,9 @@ class CommitCostTest {
         /** Three namespaces deep, and managed by the outermost. */
         MANAGED,
         /** On a node that has never seen it. */
-        COLD
+        COLD,
+        /** The same, and unchanged for a minute. */
+        IDLE
     }
 
     /** Each commit follows a load by its client. */
@@ -88,7 +91,9 @@ class CommitCostTest {
             MANAGED | STOCK_LOAD   |            2 |     0 |             0 |              0 |          20
             COLD    | OUR_APPEND   |           40 |     5 |             2 |              2 |         250
             COLD    | STOCK_APPEND |           47 |     5 |             4 |              1 |         350
-            COLD    | STOCK_LOAD   |           16 |     0 |             0 |              0 |         115
+            COLD    | STOCK_LOAD   |           17 |     0 |             0 |              0 |         115
+            IDLE    | OUR_APPEND   |           40 |     6 |             2 |              3 |         300
+            IDLE    | STOCK_LOAD   |            9 |     0 |             0 |              0 |          95
             """)
     void aRequestCostsWhatIsStated(
             Shape shape, Kind kind, int reads, int edits, int storageReads, int storageWrites, long kilobytes) {
@@ -129,7 +134,12 @@ class CommitCostTest {
             }
             case STOCK_APPEND -> stockAppend(catalog.newFile(0));
             case STOCK_LOAD -> {
-                stockAppend(catalog.newFile(0));
+                if (shape != Shape.IDLE) {
+                    stockAppend(catalog.newFile(0));
+                } else {
+                    ourAppend(catalog.newFile(0));
+                    stockLoad();
+                }
                 coolDown();
                 yield stockLoad();
             }
@@ -177,7 +187,10 @@ class CommitCostTest {
     }
 
     private void coolDown() {
-        if (shape == Shape.COLD) {
+        if (shape == Shape.IDLE) {
+            catalog.advance(Duration.ofMinutes(1));
+        }
+        if (shape == Shape.COLD || shape == Shape.IDLE) {
             owner = new MeteredNode(catalog);
         }
     }

@@ -60,6 +60,9 @@ final class MeteredNode {
                 return tag.name();
             }
             long table = in.number();
+            if (!in.hasMore()) {
+                return "whole table";
+            }
             int kind = in.tag();
             return Stream.of(RowKind.values())
                     .filter(it -> (it.of(table).pack()[RowKind.table(table).pack().length] & 0xFF) == kind)

@@ -189,7 +189,13 @@ public final class Node implements AutoCloseable {
                 new DryRun(scheduler::delay, List.of(storageProbe::read, raft::awaitDisk)),
                 raft.membership()::handOver);
         router = new Router(
-                liveness, catalogs::routeOf, scheduler, raft.messenger(), limits.buffers(), new ReplyCache());
+                liveness,
+                catalogs::routeOf,
+                catalogs.asking(Catalog::mayNeedNoOwner),
+                scheduler,
+                raft.messenger(),
+                limits.buffers(),
+                new ReplyCache());
         metrics.watch(new Gauges(config.id(), cluster::health, raft, catalogs, config.dataDirectory(), storageProbe));
         metrics.watch(healthGauges);
         metrics.watch(new CertificateGauges(certificates));

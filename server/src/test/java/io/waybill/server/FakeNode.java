@@ -102,6 +102,7 @@ final class FakeNode implements Messenger, Backend, AutoCloseable {
         router = new Router(
                 liveness,
                 request -> request.name().isEmpty() ? null : request.table(),
+                _ -> false,
                 new Scheduler(
                         new Jvm(Threads.nextRounds(vertx)) {
                             @Override

@@ -1,11 +1,7 @@
 package io.waybill.catalog.names;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import io.waybill.catalog.keys.Transaction;
-import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Rows;
-import io.waybill.tables.state.Definition;
 import io.waybill.tables.state.Draft;
 import io.waybill.tables.state.Footprint;
 import io.waybill.tables.state.Head;
@@ -19,15 +15,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Tells a table that was registered beside a live one with its UUID or its manifest lists, and so names that one's files. */
 public final class Copies {
-    private final Ledger ledger;
+    /** The row of a table that came with lists while no other had its UUID. No table's id is written so. */
+    private static final byte[] ALONE = {0};
 
-    /** A table that came without a twin never becomes a copy, so its loads read no row for this. */
-    private final Cache<Definition, Boolean> mayBeCopy =
-            Caffeine.newBuilder().weakKeys().executor(Runnable::run).build();
-
-    public Copies(Ledger ledger) {
-        this.ledger = ledger;
-    }
+    private Copies() {}
 
     /**
      * For a new table.
@@ -40,6 +31,8 @@ public final class Copies {
         String uuid = table.definition().metadata().uuid();
         if (liveTwins(rows, table.tableId(), uuid, adopted).anyMatch(id -> !id.equals(replaced))) {
             transaction.put(key(table.tableId()), new byte[0]);
+        } else if (!adopted.isEmpty() && Uuids.tables(rows, uuid).isEmpty()) {
+            transaction.put(key(table.tableId()), ALONE);
         } else {
             // An undrop would make it the copy of that one.
             Dropped.lastToGo(rows, Uuids.tables(rows, uuid))
@@ -52,16 +45,19 @@ public final class Copies {
         return liveTwins(rows, tableId, uuid).findAny().isPresent();
     }
 
-    public boolean sharesFilesWithOriginal(TableState table) {
-        Rows rows = ledger.rows();
-        Boolean may = mayBeCopy.getIfPresent(table.definition());
-        if (may == null) {
-            byte[] row = rows.get(key(table.id()));
-            may = (row != null && row.length == 0)
-                    || (Uuids.tables(rows, uuidOf(table)).size() > 1 && Footprint.hasAdopted(rows, table.id()));
-            mayBeCopy.put(table.definition(), may);
-        }
-        return may && liveTwins(rows, table.id(), uuidOf(table)).anyMatch(twin -> isOriginal(rows, twin, table.id()));
+    public static boolean sharesFilesWithOriginal(Rows rows, TableState table) {
+        String uuid = table.definition().uuid();
+        return table.definition().mayBeCopy(() -> mayBeCopy(rows, table.id(), uuid))
+                && liveTwins(rows, table.id(), uuid).anyMatch(twin -> isOriginal(rows, twin, table.id()));
+    }
+
+    /** A table that came without a twin never becomes a copy, so its own rows are enough to tell. */
+    private static boolean mayBeCopy(Rows rows, long tableId, String uuid) {
+        byte[] row = rows.get(key(tableId));
+        return (row != null && row.length == 0)
+                || (!Arrays.equals(row, ALONE)
+                        && Footprint.hasAdopted(rows, tableId)
+                        && Uuids.tables(rows, uuid).size() > 1);
     }
 
     /** Releases before 0.6.0 wrote no row. A twin that was created here is the original all the same. */
@@ -81,10 +77,6 @@ public final class Copies {
                         Uuids.tables(rows, uuid).stream(),
                         adopted.stream().flatMap(directory -> Footprint.usersOfLists(rows, directory).stream()))
                 .filter(id -> id != tableId && !Dropped.isDropped(rows, id) && Head.read(rows, id) != null);
-    }
-
-    private static String uuidOf(TableState table) {
-        return table.definition().metadata().uuid();
     }
 
     private static byte[] key(long tableId) {

@@ -167,8 +167,7 @@ public record Dropped(TableIdentifier name, long tableId, long atMillis, boolean
     /** Whether its purge may take data files: by its own {@code gc.enabled}, or else by the inherited one, at the drop and now. */
     public boolean allowsGc(Rows rows, Definition table) {
         return Managed.in(name.namespace(), rows).allowsGc(table)
-                && (table.metadata().properties().containsKey(TableProperties.GC_ENABLED)
-                        || rows.get(noGcKey(tableId)) == null);
+                && (table.properties().containsKey(TableProperties.GC_ENABLED) || rows.get(noGcKey(tableId)) == null);
     }
 
     public boolean isFinal(Rows rows) {

@@ -127,7 +127,7 @@ public final class Inherited {
     }
 
     public @Nullable String get(Definition table, String property) {
-        return get(table.metadata().properties(), property);
+        return get(table.properties(), property);
     }
 
     /** The value in force for a table with these properties of its own. */

@@ -42,7 +42,7 @@ public record Managed(Rows rows, Inherited inherited) {
      * leaves that so, since engines do not see it and would delete in the collector's stead.
      */
     public boolean collects(Definition table) {
-        return collects(table.metadata().properties());
+        return collects(table.properties());
     }
 
     /** The same for a table that is not at hand. It reads no schema. */
@@ -69,7 +69,7 @@ public record Managed(Rows rows, Inherited inherited) {
 
     /** What the nearest {@code gc.enabled} says. Expiry, the collector and purges all ask here. */
     public boolean allowsGc(Definition table) {
-        return allowsGc(table.metadata().properties());
+        return allowsGc(table.properties());
     }
 
     boolean allowsGc(Map<String, String> own) {
@@ -96,7 +96,7 @@ public record Managed(Rows rows, Inherited inherited) {
 
     /** Whether the catalog expires a table's snapshots, or will once its retention no longer waits. */
     public boolean expires(Definition table) {
-        return expires(table.metadata().properties());
+        return expires(table.properties());
     }
 
     boolean expires(Map<String, String> own) {

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A warehouse's lanes, bounded in bytes together with the node's others. A lane that is evicted in mid-use merely becomes a second
@@ -47,6 +48,11 @@ final class Lanes {
         this.takesStock = caches.isFirst();
         this.lastStock =
                 caches.once("stock of lanes", () -> new AtomicReference<>(new Stock(Map.of(), new AtomicLong())));
+    }
+
+    @Nullable
+    Lane ifPresent(long tableId) {
+        return lanes.get(tableId);
     }
 
     Lane of(long tableId) {

@@ -20,7 +20,11 @@ final class LoadPredictor {
         versionsLeft.set(VERSIONS_PER_LOAD);
     }
 
+    /** The loads of an idle table go unseen here. Its next version would get a file within minutes anyway, and at a higher cost. */
     boolean willWant(Draft version) {
+        if (IdleTables.hasRested(version.base(), version.nowMillis())) {
+            noteLoad();
+        }
         return versionsLeft.getAndUpdate(left -> Math.max(0, left - 1)) > 0
                 && version.snapshotsInFile() <= MAX_SNAPSHOTS
                 && version.refs().size() <= MAX_SNAPSHOTS

@@ -94,6 +94,10 @@ public final class Pipeline {
         return new Standby(ledger, lanes, memory, platform);
     }
 
+    public IdleTables idleTables() {
+        return new IdleTables(ledger, lanes, warehouse.caches());
+    }
+
     public Drops drops() {
         return new Drops(ledger, this, lanes, warehouse);
     }
@@ -113,7 +117,10 @@ public final class Pipeline {
      * @param key tells the version, and all else that the reply depends on
      */
     public Reply rendered(long tableId, Object key, Supplier<Reply> render) {
-        Lane lane = lanes.of(tableId);
+        Lane lane = lanes.ifPresent(tableId);
+        if (lane == null) {
+            return render.get();
+        }
         Rendered last = lane.rendered;
         if (last == null || !last.key.equals(key)) {
             last = new Rendered(key, render.get());
@@ -271,7 +278,8 @@ public final class Pipeline {
         return requireNonNull(locks.holding(List.of(lane.tableId()), _ -> work.get()));
     }
 
-    private boolean hasCurrentFile(TableState table, WindowRule.@Nullable Finder windows) {
+    /** @param windows null if any file will do */
+    public boolean hasCurrentFile(TableState table, WindowRule.@Nullable Finder windows) {
         Window window = table.head().window();
         return table.head().file() != null
                 && hasRule(table, windows)

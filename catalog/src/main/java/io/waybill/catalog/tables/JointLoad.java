@@ -20,7 +20,7 @@ import io.waybill.tables.state.TableState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.catalog.TableIdentifierParser;
 import org.apache.iceberg.util.JsonUtil;
@@ -39,7 +39,7 @@ public record JointLoad(Ledger ledger, Pipeline pipeline, TableChecks checks, Ta
         if (names.isEmpty() || names.size() > MAX_TABLES) {
             throw Refusal.badRequest("One call loads 1 to " + MAX_TABLES + " tables");
         }
-        List<Function<TableState, Reply>> describers =
+        List<BiFunction<Rows, TableState, Reply>> describers =
                 names.stream().map(name -> reads.describer(request, name)).toList();
         Parallel.await(ledger.sync());
         return pipeline.untilDecided(() -> {
@@ -74,11 +74,11 @@ public record JointLoad(Ledger ledger, Pipeline pipeline, TableChecks checks, Ta
         return new Moment(tables, Cursor.atEndOf(rows, ledger.cluster()));
     }
 
-    private static Reply show(Moment moment, WarehouseId warehouse, List<Function<TableState, Reply>> describers) {
+    private Reply show(Moment moment, WarehouseId warehouse, List<BiFunction<Rows, TableState, Reply>> describers) {
         List<Segment> json = new ArrayList<>(
                 List.of(Segment.plain("{\"cursor\":\"" + moment.cursor.in(warehouse) + "\",\"tables\":[")));
         for (int i = 0; i < describers.size(); i++) {
-            Reply one = describers.get(i).apply(moment.tables.get(i));
+            Reply one = describers.get(i).apply(ledger.rows(), moment.tables.get(i));
             Reservation.take(2 * one.content().length());
             json.add(requireNonNull(Segment.ofGzip(one.body())));
             json.add(Segment.COMMA);

@@ -10,6 +10,7 @@ import io.waybill.catalog.names.Managed;
 import io.waybill.catalog.names.Setting;
 import io.waybill.ledger.FormatLevel;
 import io.waybill.ledger.Ledger;
+import io.waybill.ledger.Rows;
 import io.waybill.tables.cleanup.Retention;
 import io.waybill.tables.commit.compat.Sender;
 import io.waybill.tables.commit.rebase.RebaseConsent;
@@ -36,7 +37,6 @@ final class Shown {
             .toList();
 
     private final Ledger ledger;
-    private final Copies copies;
     private final WriteModes writeModes = new WriteModes();
 
     /** A setting that is shown while it is in force and not the table's own. */
@@ -48,12 +48,11 @@ final class Shown {
 
     Shown(Ledger ledger) {
         this.ledger = ledger;
-        this.copies = new Copies(ledger);
     }
 
     /** For every client. None knows which of a copy's files its original needs. */
-    private ShownProperties toAll(TableState table, Inherited inherited, ShownProperties noGc) {
-        Map<String, String> own = table.definition().metadata().properties();
+    private ShownProperties toAll(Rows rows, TableState table, Inherited inherited, ShownProperties noGc) {
+        Map<String, String> own = table.definition().properties();
         ShownProperties shown = ShownProperties.NONE;
         for (Passed passed : PASSED) {
             if (!own.containsKey(passed.name) && passed.value.equalsIgnoreCase(inherited.get(own, passed.name))) {
@@ -61,26 +60,26 @@ final class Shown {
             }
         }
         return shown.and(writeModes.of(table, Profile.isStreaming(inherited.get(own, Profile.PROPERTY))))
-                .and(isLarge(table) ? LargeTables.NO_MERGING : ShownProperties.NONE)
+                .and(isLarge(rows, table) ? LargeTables.NO_MERGING : ShownProperties.NONE)
                 .and(
-                        Drills.forbidDeletion(ledger, copies.sharesFilesWithOriginal(table))
+                        Drills.forbidDeletion(ledger, Copies.sharesFilesWithOriginal(rows, table))
                                 ? noGc
                                 : ShownProperties.NONE);
     }
 
-    boolean isLarge(TableState table) {
+    boolean isLarge(Rows rows, TableState table) {
         return LargeTables.include(
                 table.definition(),
-                LargeTables.filesOnMain(table.lineage(ledger.rows())),
+                LargeTables.filesOnMain(table.lineage(rows)),
                 () -> FormatLevel.inForce(ledger.rows()));
     }
 
     /** Every setting in force, and what all clients are shown beside them. */
     Collection<Setting> explain(TableState table, Inherited inherited) {
-        Map<String, String> own = table.definition().metadata().properties();
+        Map<String, String> own = table.definition().properties();
         SortedMap<String, Setting> settings = inherited.explain(own, "table");
         boolean isStreaming = Profile.isStreaming(inherited.get(own, Profile.PROPERTY));
-        ShownProperties shown = toAll(table, inherited, ShownProperties.NO_GC);
+        ShownProperties shown = toAll(ledger.rows(), table, inherited, ShownProperties.NO_GC);
         for (String name : shown.names()) {
             boolean isImplied = isStreaming && WriteModes.MERGE_ON_READ.names().contains(name);
             settings.putIfAbsent(
@@ -97,8 +96,8 @@ final class Shown {
     }
 
     /** For the endpoints that only Waybill's clients use. */
-    ShownProperties toOwnClients(TableState table, Inherited inherited) {
-        ShownProperties toAll = toAll(table, inherited, ShownProperties.NO_GC_RESPELLED);
+    ShownProperties toOwnClients(Rows rows, TableState table, Inherited inherited) {
+        ShownProperties toAll = toAll(rows, table, inherited, ShownProperties.NO_GC_RESPELLED);
         return toAll.isEmpty() || FormatLevel.inForce(ledger.rows()).tokensTellShownProperties()
                 ? toAll
                 : ShownProperties.NONE;
@@ -108,11 +107,11 @@ final class Shown {
      * For the standard protocol. Iceberg's library cleans up after every snapshot that has gone between two of its loads,
      * those that the catalog expired included, and takes live files in doing so. Waybill's clients spare those.
      */
-    ShownProperties toStock(TableState table, Inherited inherited, Sender sender) {
+    ShownProperties toStock(Rows rows, TableState table, Inherited inherited, Sender sender) {
         // Otherwise an owner's own false would never be sent, and the catalog would go on deleting.
         ShownProperties noGc =
                 sender.sendsOnlyChangedValues() ? ShownProperties.NO_GC_RESPELLED : ShownProperties.NO_GC;
-        ShownProperties toAll = toAll(table, inherited, noGc);
+        ShownProperties toAll = toAll(rows, table, inherited, noGc);
         return new Managed(ledger.rows(), inherited).expires(table.definition()) ? toAll.and(noGc) : toAll;
     }
 }

@@ -25,6 +25,7 @@ import io.waybill.catalog.names.Mirror;
 import io.waybill.catalog.names.Names;
 import io.waybill.catalog.names.Naming;
 import io.waybill.catalog.owner.Changed;
+import io.waybill.catalog.owner.IdleTables;
 import io.waybill.catalog.owner.Pipeline;
 import io.waybill.catalog.turns.Turns;
 import io.waybill.catalog.upkeep.Expirer;
@@ -49,6 +50,7 @@ import io.waybill.tables.state.ListKind;
 import io.waybill.tables.state.MetadataFiles;
 import io.waybill.tables.state.MetadataJson;
 import io.waybill.tables.state.Overlay;
+import io.waybill.tables.state.Profile;
 import io.waybill.tables.state.ShownProperties;
 import io.waybill.tables.state.Superseded;
 import io.waybill.tables.state.TableState;
@@ -58,7 +60,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.function.LongPredicate;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
@@ -74,6 +76,11 @@ public final class TableReads {
      */
     public static final String DEFINITION = "Waybill-Definition";
 
+    /** The parameter of a load that a node tries before it asks the owner. Unless the table is idle, it gets {@link #FOR_OWNER}. */
+    public static final String IF_IDLE = "Waybill-If-Idle";
+
+    public static final Reply FOR_OWNER = new Reply(421, Map.of(), new byte[0], false);
+
     private static final String MANAGED_FIELD =
             "\"config\":" + JsonUtil.mapper().valueToTree(Managed.CLIENT_CONFIG);
 
@@ -82,6 +89,7 @@ public final class TableReads {
 
     private final Ledger ledger;
     private final Pipeline pipeline;
+    private final IdleTables idle;
     private final Turns turns;
     private final Warehouse warehouse;
     private final TableChecks checks;
@@ -103,12 +111,22 @@ public final class TableReads {
             Ledger ledger, Pipeline pipeline, Turns turns, Warehouse warehouse, TableChecks checks, Mirrors mirrors) {
         this.ledger = ledger;
         this.pipeline = pipeline;
+        this.idle = pipeline.idleTables();
         this.turns = turns;
         this.warehouse = warehouse;
         this.checks = checks;
         this.mirrors = mirrors;
         this.tokens = new Tokens(ledger);
         this.shown = new Shown(ledger);
+    }
+
+    /** Whether a request is worth trying with {@link #IF_IDLE}. It never blocks. */
+    public boolean mayNeedNoOwner(Request request) {
+        return (request.operation() == Operation.LOAD_TABLE
+                        || (request.operation() == Operation.LOAD_CHANGES
+                                && !request.parameters().containsKey("until")))
+                && !request.relayed()
+                && idle.mayInclude(request.table());
     }
 
     public Reply exists(Request request) {
@@ -126,10 +144,10 @@ public final class TableReads {
             throw Refusal.badRequest("snapshots must be all or refs");
         }
         boolean refsOnly = mode.equals("refs");
-        return fromNewest(request, true, table -> {
+        return fromNewest(request, true, (rows, table) -> {
             Inherited inherited = Inherited.once(ledger.rows(), request.namespace());
             boolean managed = forbidsDeletion(table, inherited);
-            ShownProperties properties = shown.toStock(table, inherited, request.sender());
+            ShownProperties properties = shown.toStock(rows, table, inherited, request.sender());
             String tag = tagOf(table, refsOnly, managed, properties);
             if (request.parameters().getOrDefault("if-none-match", "").contains(tag)) {
                 return new Reply(304, Map.of("ETag", tag), new byte[0], false);
@@ -139,7 +157,7 @@ public final class TableReads {
                     properties,
                     new Showing(tag, refsOnly, managed && !request.flag(DEFINITION), request.sender()));
             return request.flag(DEFINITION)
-                    ? reply.with(DEFINITION, definitionOf(ledger.rows(), table.id(), table.head(), managed))
+                    ? reply.with(DEFINITION, definitionOf(rows, table.id(), table.head(), managed))
                     : reply;
         });
     }
@@ -190,13 +208,13 @@ public final class TableReads {
     }
 
     /** Describes a version of a table as {@link #changes} does for this request. */
-    Function<TableState, Reply> describer(Request request, TableIdentifier name) {
+    BiFunction<Rows, TableState, Reply> describer(Request request, TableIdentifier name) {
         int maxSnapshots = positive(request, "max-snapshots");
         Long from = snapshotId(request, "from-snapshot");
         String since = request.parameters().get("since");
-        return stored -> {
+        return (rows, stored) -> {
             Inherited inherited = Inherited.once(ledger.rows(), name.namespace());
-            ShownProperties properties = shown.toOwnClients(stored, inherited);
+            ShownProperties properties = shown.toOwnClients(rows, stored, inherited);
             TableState table = stored.showing(properties);
             long held = tokens.versionIn(since, table.id());
             boolean lacksDefinition = tokens.lacksDefinition(since, table, properties);
@@ -247,7 +265,7 @@ public final class TableReads {
         return fromNewest(
                 request,
                 false,
-                table -> reply(
+                (_, table) -> reply(
                         sizesField(table)
                                 + settingsField(request, table)
                                 + Authorship.fields(ledger.rows(), table, count),
@@ -300,8 +318,8 @@ public final class TableReads {
         // know before its next overwrite that the table has grown large.
         String token = tokens.following(held, table);
         ShownProperties properties = null;
-        if (token == null || shown.isLarge(table)) {
-            ShownProperties now = shown.toOwnClients(table, Inherited.once(ledger.rows(), namespace));
+        if (token == null || shown.isLarge(ledger.rows(), table)) {
+            ShownProperties now = shown.toOwnClients(ledger.rows(), table, Inherited.once(ledger.rows(), namespace));
             String current = tokens.of(table.id(), table.head(), now);
             properties = current.equals(token) ? null : now;
             token = current;
@@ -381,17 +399,45 @@ public final class TableReads {
                 200, Map.of(), Content.of(List.of(start, MetadataFiles.text(location, file), new byte[] {'}'})), false);
     }
 
-    private Reply fromNewest(Request request, boolean withFile, Function<TableState, Reply> render) {
+    private Reply fromNewest(Request request, boolean withFile, BiFunction<Rows, TableState, Reply> render) {
         Loads.awaitReadIndex(ledger);
-        turns.beforeLoad(request.table(), request.caller().client());
+        boolean isOwner = !request.flag(IF_IDLE);
+        if (isOwner) {
+            turns.beforeLoad(request.table(), request.caller().client());
+        } else if (turns.mayOwe(request.table(), request.caller().client())) {
+            return FOR_OWNER;
+        }
         return pipeline.untilDecided(() -> {
             Naming naming = Naming.of(ledger.rows(), request.table());
+            IdleTables.Found found = findIdle(request.table(), naming);
+            if (found != null && (isOwner || !hasUpkeep(request.namespace(), found.table()))) {
+                return render.apply(found.rows(), found.table());
+            }
+            if (!isOwner) {
+                return FOR_OWNER;
+            }
             if (Mirror.isIn(naming.row())) {
                 return mirrors.load(request);
             }
             TableState table = newest(request.table(), naming, withFile);
-            return table == null ? null : render.apply(table);
+            return table == null ? null : render.apply(ledger.rows(), table);
         });
+    }
+
+    /** Null unless the table is idle, needs neither a search nor a new file, and has kept the name meanwhile. */
+    private IdleTables.@Nullable Found findIdle(TableIdentifier name, Naming naming) {
+        Long tableId = naming.tableId();
+        IdleTables.Found found = tableId != null && naming.isOfCheckedTable(ledger) ? idle.find(tableId) : null;
+        return found != null
+                        && pipeline.hasCurrentFile(found.table(), windows(name))
+                        && Naming.of(ledger.rows(), name).continues(naming)
+                ? found
+                : null;
+    }
+
+    /** Upkeep yields to the statements that a table's owner sees begin. */
+    private boolean hasUpkeep(Namespace namespace, TableState table) {
+        return Boolean.parseBoolean(Inherited.once(ledger.rows(), namespace).get(table.definition(), Profile.UPKEEP));
     }
 
     /** Null if the table lost the name meanwhile, since the version may have been made under another. */
@@ -423,7 +469,8 @@ public final class TableReads {
     private ShownProperties shownAfter(Request commit, TableState table) {
         return commit.operation() == Operation.UNREGISTER_TABLE
                 ? ShownProperties.NONE
-                : shown.toStock(table, Inherited.once(ledger.rows(), commit.namespace()), commit.sender());
+                : shown.toStock(
+                        ledger.rows(), table, Inherited.once(ledger.rows(), commit.namespace()), commit.sender());
     }
 
     private Reply show(TableState stored, ShownProperties properties, Showing how) {

@@ -137,6 +137,12 @@ public final class Turns {
         return new Pass(tables, entered, commit);
     }
 
+    /** Whether {@link #beforeLoad} could have a turn for this sender, on the table's owner. */
+    public boolean mayOwe(TableIdentifier table, String sender) {
+        String host = Writer.hostOf(sender);
+        return claims.newest(table, sender) != null || (!host.equals(sender) && claims.newest(table, host) != null);
+    }
+
     /**
      * Holds one load for each lost commit until its sender's turn. All other loads pass at once. The ledger must have
      * been synced, so that a loss on another node is known.

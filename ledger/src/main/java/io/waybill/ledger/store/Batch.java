@@ -1,10 +1,10 @@
 package io.waybill.ledger.store;
 
-import java.util.TreeSet;
-import java.util.NavigableSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

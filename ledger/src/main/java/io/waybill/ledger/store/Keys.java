@@ -27,7 +27,12 @@ final class Keys {
 
     /** Whether a range of rows lies under one tag, which is not the tables'. Keys there have long prefixes in common. */
     static boolean isOutsideTables(Space space, byte[] from, byte @Nullable [] to) {
-        return space == Space.ROWS && to != null && from.length > 0 && to.length > 0 && from[0] == to[0] && !isOfATable(from);
+        return space == Space.ROWS
+                && to != null
+                && from.length > 0
+                && to.length > 0
+                && from[0] == to[0]
+                && !isOfATable(from);
     }
 
     /** The first eight bytes as a number. A key that sorts before another never has the greater one. */

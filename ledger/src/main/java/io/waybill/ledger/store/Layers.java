@@ -1,16 +1,16 @@
 package io.waybill.ledger.store;
 
-import java.util.function.Supplier;
-import java.util.NavigableSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +20,9 @@ import org.jspecify.annotations.Nullable;
  * @param outsideTables gives at least the keys of the changes that are {@linkplain Change#isOutsideTables outside tables}, or null if a batch
  *     deletes a range
  */
-record Layers(List<Batch> batches, LongPredicate mayChange, Supplier<@Nullable NavigableSet<byte[]>> outsideTables, View base) implements View {
+record Layers(
+        List<Batch> batches, LongPredicate mayChange, Supplier<@Nullable NavigableSet<byte[]>> outsideTables, View base)
+        implements View {
     @Override
     public byte @Nullable [] get(Space space, byte[] key) {
         long hash = Keys.hash(key);

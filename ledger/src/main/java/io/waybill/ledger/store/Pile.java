@@ -1,10 +1,10 @@
 package io.waybill.ledger.store;
 
-import java.util.concurrent.ConcurrentSkipListSet;
-import java.util.Arrays;
-import java.util.NavigableSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.concurrent.ConcurrentSkipListSet;
 
 /**
  * Batches that wait in memory to be written as one, with a filter that spares most reads a look into each. One thread
@@ -34,7 +34,10 @@ final class Pile {
         for (Change change : batch.changes()) {
             changed.add(change.hash);
             changed.add(Keys.prefixHash(change.abbreviation));
-            bytes += change.bytes(); if (change.isOutsideTables()) { outsideTables.add(change.key); }
+            bytes += change.bytes();
+            if (change.isOutsideTables()) {
+                outsideTables.add(change.key);
+            }
         }
         changeCount += batch.changes().size();
         deletesRanges |= batch.deletesRanges();
@@ -53,7 +56,11 @@ final class Pile {
 
     /** Lays the batches that it has now over a view. */
     Layers over(View base) {
-        return new Layers(batches, hash -> deletesRanges || changed.mayHave(hash), () -> deletesRanges ? null : outsideTables, base);
+        return new Layers(
+                batches,
+                hash -> deletesRanges || changed.mayHave(hash),
+                () -> deletesRanges ? null : outsideTables,
+                base);
     }
 
     List<Change> changes() {

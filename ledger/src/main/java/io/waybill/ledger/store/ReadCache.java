@@ -1,6 +1,5 @@
 package io.waybill.ledger.store;
 
-import io.waybill.ledger.KeyTag;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -24,7 +23,7 @@ final class ReadCache {
     private final RowCache notes = new RowCache(Tuning.NOTE_CACHE_BYTES);
     private final SparseRows sparse = new SparseRows(Tuning.SPARSE_ROWS_BYTES);
     private final EmptyRanges empty = new EmptyRanges();
-private final Map<Space, PeriodFilters> filters = new ConcurrentHashMap<>();
+    private final Map<Space, PeriodFilters> filters = new ConcurrentHashMap<>();
 
     byte @Nullable [] get(Space space, byte[] key, View stored) {
         if (space == Space.ROWS) {
@@ -39,7 +38,10 @@ private final Map<Space, PeriodFilters> filters = new ConcurrentHashMap<>();
 
     void scan(Space space, byte[] from, byte @Nullable [] to, BiPredicate<byte[], byte[]> visitor, View stored) {
         byte[] rememberedEnd = Keys.isOutsideTables(space, from, to) ? to : null;
-        if ((space == Space.ROWS && sparse.isEmpty(from, to)) || (rememberedEnd != null && empty.isEmpty(from, rememberedEnd))) { return; }
+        if ((space == Space.ROWS && sparse.isEmpty(from, to))
+                || (rememberedEnd != null && empty.isEmpty(from, rememberedEnd))) {
+            return;
+        }
         long updates = empty.updates();
         boolean[] found = {false};
         stored.scan(space, from, to, (key, value) -> {
@@ -47,7 +49,8 @@ private final Map<Space, PeriodFilters> filters = new ConcurrentHashMap<>();
             return visitor.test(key, value);
         });
         if (space == Space.ROWS && !found[0]) {
-            sparse.countMiss(from); }
+            sparse.countMiss(from);
+        }
         if (rememberedEnd != null && !found[0]) {
             empty.add(from, rememberedEnd, updates);
         }
@@ -70,7 +73,7 @@ private final Map<Space, PeriodFilters> filters = new ConcurrentHashMap<>();
             }
         }
         empty.update(changes);
-sparse.update(changes, stored);
+        sparse.update(changes, stored);
     }
 
     void startFiltering(Space space, PeriodFilters filter) {

@@ -96,6 +96,7 @@ final class Tuning {
                 .setBlockCache(cache)
                 .setFilterPolicy(new BloomFilter(10))
                 .setIndexType(IndexType.kTwoLevelIndexSearch)
-                .setPartitionFilters(true).setCacheIndexAndFilterBlocksWithHighPriority(true);
+                .setPartitionFilters(true)
+                .setCacheIndexAndFilterBlocksWithHighPriority(true);
     }
 }

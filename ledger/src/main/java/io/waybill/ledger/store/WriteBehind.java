@@ -72,7 +72,8 @@ final class WriteBehind implements Backend, AutoCloseable {
     @Override
     public void scan(Space space, byte[] from, byte @Nullable [] to, BiPredicate<byte[], byte[]> visitor) {
         Piles now = piles;
-        if (now.filling.over(disk).leavesAlone(space, from, to) && now.older.over(disk).leavesAlone(space, from, to)) {
+        if (now.filling.over(disk).leavesAlone(space, from, to)
+                && now.older.over(disk).leavesAlone(space, from, to)) {
             disk.scan(space, from, to, visitor);
             return;
         }

@@ -1,6 +1,5 @@
 package io.waybill.ledger.store;
 
-import java.util.stream.Stream;
 import static io.waybill.ledger.store.Driver.EPOCH;
 import static io.waybill.ledger.store.Driver.bytes;
 import static io.waybill.ledger.store.Driver.edits;
@@ -16,6 +15,7 @@ import io.waybill.ledger.Verdict;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -56,7 +56,8 @@ class ReadCacheTest {
                 List<Condition> apart = Stream.concat(
                                 Stream.of(new Condition.Empty(bytes(own), bytes(own + "~"))),
                                 Stream.of(own + "metadata/", own, "Llake/db/", "Llake/")
-                                        .<Condition>map(outer -> new Condition.Empty(bytes(outer + "!"), bytes(outer + "#"))))
+                                        .<Condition>map(
+                                                outer -> new Condition.Empty(bytes(outer + "!"), bytes(outer + "#"))))
                         .toList();
                 Command create = new Command(null, apart, List.of(put(own + "!" + n, "")));
                 assertThat(log.apply(create)).isEqualTo(new Verdict.Applied());
@@ -64,7 +65,9 @@ class ReadCacheTest {
 
             assertThat(store.stats().reads() - before).isLessThan(COMMITS * 3 / 2);
             for (int n = 0; n < COMMITS; n++) {
-                assertThat(new Condition.Empty(bytes("Llake/db/t" + n + "/"), bytes("Llake/db/t" + n + "/~")).holds(store.rows())).isFalse();
+                assertThat(new Condition.Empty(bytes("Llake/db/t" + n + "/"), bytes("Llake/db/t" + n + "/~"))
+                                .holds(store.rows()))
+                        .isFalse();
             }
         }
     }

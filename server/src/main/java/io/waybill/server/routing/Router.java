@@ -2,8 +2,10 @@ package io.waybill.server.routing;
 
 import com.google.common.base.Throwables;
 import com.google.common.collect.Sets;
+import io.waybill.catalog.Loads;
 import io.waybill.catalog.Reply;
 import io.waybill.catalog.Request;
+import io.waybill.catalog.tables.TableReads;
 import io.waybill.ledger.Messenger;
 import io.waybill.ledger.Messenger.Kind;
 import io.waybill.ledger.UnavailableException;
@@ -19,19 +21,23 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.jspecify.annotations.Nullable;
 
-/** Has each request served by its table's owner. Every change carries a key, so sending it twice is safe. */
+/** Has each request served by its table's owner, except the load of an idle table. Every change carries a key, so sending it twice is safe. */
 public final class Router {
     private static final long MAX_WHOLE_BYTES = 4 << 20;
 
+    private static final Map<String, String> IF_IDLE = Map.of(TableReads.IF_IDLE, "true");
     private static final Reply GIVEN_UP = Reply.error(
                     Problem.UNAVAILABLE, "Two nodes failed while they had this request, so it is not sent to a third")
             .with("Retry-After", 1);
 
     private final Liveness liveness;
     private final Function<Request, @Nullable TableIdentifier> routeOf;
+    private final Predicate<Request> mayNeedNoOwner;
     private final Scheduler scheduler;
     private final BufferLimiter buffers;
     private final Outbox outbox = new Outbox();
@@ -42,6 +48,7 @@ public final class Router {
     public Router(
             Liveness liveness,
             Function<Request, @Nullable TableIdentifier> routeOf,
+            Predicate<Request> mayNeedNoOwner,
             Scheduler scheduler,
             Messenger messenger,
             BufferLimiter buffers,
@@ -50,13 +57,32 @@ public final class Router {
         this.buffers = buffers;
         this.liveness = liveness;
         this.routeOf = routeOf;
+        this.mayNeedNoOwner = mayNeedNoOwner;
         this.scheduler = scheduler;
         messenger.answer(Kind.REQUEST, this::serveForwarded);
         messenger.answer(Kind.LARGE_REQUEST, this::serveForwarded);
     }
 
     public CompletableFuture<Reply> route(Request request) {
-        return liveness.received.add(route(request, routeOf.apply(request), liveness.live(), true));
+        TableIdentifier table = routeOf.apply(request);
+        Supplier<CompletableFuture<Reply>> atOwner = () -> route(request, table, liveness.live(), true);
+        return liveness.received.add(
+                table != null && mayStandIn(request, table)
+                        ? scheduler
+                                .serve(request.with(IF_IDLE))
+                                .thenCompose(reply -> reply.status() == TableReads.FOR_OWNER.status()
+                                        ? atOwner.get()
+                                        : CompletableFuture.completedFuture(reply))
+                        : atOwner.get());
+    }
+
+    /** A node that has given up its own tables is in no state to serve those of others. */
+    private boolean mayStandIn(Request request, TableIdentifier table) {
+        return Loads.serves(request)
+                && liveness.live().contains(liveness.self())
+                && liveness.weight(liveness.self()) > 0
+                && !liveness.owns(table)
+                && mayNeedNoOwner.test(request);
     }
 
     /** For the catalog's own messages and relays. It tells failures by their type, so they are thrown as they are. */

@@ -92,6 +92,11 @@ public final class Segment {
         return text.length < LEAST_COMPRESSED_BYTES ? plain(text) : after(NOTHING, text);
     }
 
+    /** The same for text that is sent once. */
+    public static Segment quickly(byte[] text) {
+        return text.length < LEAST_COMPRESSED_BYTES ? plain(text) : quicklyAfter(NOTHING, text);
+    }
+
     /** Compressed against other text, which must come just before it wherever it is {@linkplain #gzip joined}. */
     public static Segment after(byte[] before, byte[] text) {
         return of(Deflaters.deflate(before, text), before, text);

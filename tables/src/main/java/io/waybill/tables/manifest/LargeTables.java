@@ -27,7 +27,7 @@ public final class LargeTables {
     /** Whether the catalog alone merges a table's manifests. An owner who says who merges is left to it. */
     public static boolean include(Definition table, long filesOnMain, Supplier<FormatLevel> format) {
         return filesOnMain > 2 * FILES_PER_MANIFEST
-                && !table.metadata().properties().containsKey(MANIFEST_MERGE_ENABLED)
+                && !table.properties().containsKey(MANIFEST_MERGE_ENABLED)
                 && format.get().boundsManifests();
     }
 

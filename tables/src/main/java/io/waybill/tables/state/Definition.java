@@ -6,7 +6,9 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
 import io.waybill.ledger.Rows;
@@ -26,7 +28,9 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.iceberg.MetadataUpdate;
 import org.apache.iceberg.PartitionSpecParser;
@@ -64,36 +68,54 @@ public final class Definition {
 
     private final String settings;
     private final SortedMap<Integer, StoredSchema> schemas;
-    private final String schemaJson;
-    private final TableMetadata metadata;
+    private final Function<byte[], Segment> compress;
+    private final int formatVersion;
+    private final Placement placement;
+    private final Supplier<Parsed> parsed;
     private final List<Segment> fields = new ArrayList<>();
     private final List<Segment> briefFields;
     private final Map<String, Definition> showing = new ConcurrentHashMap<>(2);
     private final long weight;
-    private final String metadataDirectory;
-    private final Territory territory;
     private final Map<Integer, String> partitionFields = new ConcurrentHashMap<>(2);
+    private volatile @Nullable Boolean mayBeCopy;
+
+    /** What only commits need. */
+    private record Parsed(String schemaJson, TableMetadata metadata, Territory territory, String metadataDirectory) {
+        Parsed(String schemaJson, TableMetadata table) {
+            this(
+                    schemaJson,
+                    table,
+                    Territory.of(table),
+                    LocationUtil.stripTrailingSlash(
+                            table.property(TableProperties.WRITE_METADATA_LOCATION, table.location() + "/metadata")));
+        }
+    }
 
     /** @param json every field but the schemas */
-    private Definition(String json, SortedMap<Integer, StoredSchema> schemas) {
+    private Definition(
+            long tableId, String json, SortedMap<Integer, StoredSchema> schemas, Function<byte[], Segment> compress) {
         Reservation.takeToParse(json);
-        int currentId = JsonUtil.parse(json, node -> JsonUtil.getInt("current-schema-id", node));
+        JsonNode tree = JsonUtil.parse(json, node -> node);
+        StoredSchema currentSchema = requireNonNull(schemas.get(JsonUtil.getInt("current-schema-id", tree)));
         this.settings = json.substring(1, json.length() - 1);
         this.schemas = schemas;
-        this.schemaJson = requireNonNull(schemas.get(currentId)).json();
-        this.metadata = parse(schemaJson);
-        this.territory = Territory.of(metadata);
-        this.metadataDirectory = LocationUtil.stripTrailingSlash(
-                metadata.property(TableProperties.WRITE_METADATA_LOCATION, metadata.location() + "/metadata"));
-        Collections.addAll(fields, Segment.compressed(settings.getBytes(UTF_8)), SCHEMAS);
+        this.compress = compress;
+        this.formatVersion = JsonUtil.getInt("format-version", tree);
+        this.placement = Placement.in(tree, tableId);
+        this.parsed = Suppliers.memoize(() -> {
+            String schemaJson = currentSchema.json();
+            return new Parsed(schemaJson, parse(schemaJson));
+        });
+
+        Collections.addAll(fields, compress.apply(settings.getBytes(UTF_8)), SCHEMAS);
         schemas.values().forEach(schema -> Collections.addAll(fields, schema.segment(), Segment.COMMA));
         fields.set(fields.size() - 1, Segment.END_LIST);
-        Segment current = requireNonNull(schemas.get(currentId)).segment();
+        Segment current = currentSchema.segment();
         long earlier = sizeOf(schemas) - current.size();
         this.briefFields =
                 earlier > MANY_SCHEMAS_BYTES ? List.of(fields.getFirst(), SCHEMAS, current, Segment.END_LIST) : fields;
         this.weight = 4096
-                + 8L * (settings.length() + schemaJson.length())
+                + 8L * (settings.length() + current.length())
                 + fields.stream().mapToLong(segment -> 64 + segment.size()).sum();
     }
 
@@ -103,13 +125,13 @@ public final class Definition {
                 .toString();
         this.settings = json.substring(1, json.length() - 1);
         this.schemas = stored.schemas;
-        this.schemaJson = stored.schemaJson;
-        this.metadata = stored.metadata;
-        this.territory = stored.territory;
-        this.metadataDirectory = stored.metadataDirectory;
+        this.compress = stored.compress;
+        this.formatVersion = stored.formatVersion;
+        this.placement = stored.placement;
+        this.parsed = stored.parsed;
         this.weight = stored.weight;
         fields.addAll(stored.fields);
-        fields.set(0, Segment.compressed(settings.getBytes(UTF_8)));
+        fields.set(0, compress.apply(settings.getBytes(UTF_8)));
         this.briefFields = new ArrayList<>(stored.briefFields);
         briefFields.set(0, fields.getFirst());
     }
@@ -120,6 +142,13 @@ public final class Definition {
             return new Placement(table.uuid(), table.location(), table.properties());
         }
 
+        private static Placement in(JsonNode json, long tableId) {
+            return new Placement(
+                    json.path("table-uuid").asText(Long.toString(tableId)),
+                    JsonUtil.getString("location", json),
+                    json.has("properties") ? JsonUtil.getStringMap("properties", json) : Map.of());
+        }
+
         public Territory territory() {
             return new Territory(location, properties);
         }
@@ -128,30 +157,37 @@ public final class Definition {
     /** Reads no schema. Null if there is no such table. */
     public static @Nullable Placement placement(Rows rows, long tableId) {
         byte[] row = rows.get(RowKind.DEFINITION.of(tableId).pack());
-        return row == null
-                ? null
-                : JsonUtil.parse(
-                        new String(row, UTF_8),
-                        json -> new Placement(
-                                json.path("table-uuid").asText(Long.toString(tableId)),
-                                JsonUtil.getString("location", json),
-                                json.has("properties") ? JsonUtil.getStringMap("properties", json) : Map.of()));
+        return row == null ? null : JsonUtil.parse(new String(row, UTF_8), json -> Placement.in(json, tableId));
     }
 
     static Definition read(Rows rows, long tableId) {
+        return read(rows, tableId, Segment::compressed).readyForCommits();
+    }
+
+    /** See {@link WholeTable#toShow}. */
+    static Definition toShow(Rows rows, long tableId) {
+        return read(rows, tableId, Segment::quickly);
+    }
+
+    private static Definition read(Rows rows, long tableId, Function<byte[], Segment> compress) {
         SortedMap<Integer, StoredSchema> schemas = new TreeMap<>();
         RowKind.SCHEMA.forEach(rows, tableId, (id, json) -> {
-            StoredSchema schema = StoredSchema.of(new String(json, UTF_8));
+            StoredSchema schema = StoredSchema.of(json, compress);
             Reservation.take(schema.segment().size());
             schemas.put((int) id.fixed(), schema);
         });
-        byte[] json = requireNonNull(rows.get(RowKind.DEFINITION.of(tableId).pack()));
-        return of(json, schemas, rows::get);
+        byte[] row = requireNonNull(rows.get(RowKind.DEFINITION.of(tableId).pack()));
+        return new Definition(tableId, shown(row, rows::get), schemas, compress);
     }
 
-    private static Definition of(
-            byte[] row, SortedMap<Integer, StoredSchema> schemas, Function<byte[], byte @Nullable []> rows) {
-        return new Definition(new String(CheckedProperties.shown(row, "/properties", rows), UTF_8), schemas);
+    private static String shown(byte[] row, Function<byte[], byte @Nullable []> rows) {
+        return new String(CheckedProperties.shown(row, "/properties", rows), UTF_8);
+    }
+
+    /** Parses it now, so that neither a failure nor a wait for memory comes under a table's lock. */
+    private Definition readyForCommits() {
+        var _ = parsed.get();
+        return this;
     }
 
     /**
@@ -164,7 +200,7 @@ public final class Definition {
                 metadata.formatVersion() <= MAX_FORMAT_VERSION,
                 "Format version %s is not supported",
                 metadata.formatVersion());
-        DefinitionRules.check(before == null ? null : before.metadata, metadata);
+        DefinitionRules.check(before == null ? null : before.metadata(), metadata);
         SortedMap<Integer, StoredSchema> schemas = before == null ? new TreeMap<>() : new TreeMap<>(before.schemas);
         for (MetadataUpdate change : metadata.changes()) {
             if (change instanceof MetadataUpdate.RemoveSchemas removal) {
@@ -174,9 +210,9 @@ public final class Definition {
         }
         for (Schema schema : metadata.schemas()) {
             schemas.computeIfAbsent(schema.schemaId(), id -> {
-                String json = SchemaParser.toJson(schema);
-                rows.put(schemaKey(tableId, id), json.getBytes(UTF_8));
-                return StoredSchema.of(json);
+                byte[] json = SchemaParser.toJson(schema).getBytes(UTF_8);
+                rows.put(schemaKey(tableId, id), json);
+                return StoredSchema.of(json, Segment::compressed);
             });
         }
         if (sizeOf(schemas) > Math.max(MAX_SCHEMAS_BYTES, before == null ? 0 : sizeOf(before.schemas))) {
@@ -186,22 +222,41 @@ public final class Definition {
                             .formatted(MAX_SCHEMAS_BYTES >> 20));
         }
         ObjectNode settings = (ObjectNode) JsonUtil.parse(TableMetadataParser.toJson(metadata), node -> node);
-        ShownProperties.removeFrom(settings, before == null ? Map.of() : before.metadata.properties());
+        ShownProperties.removeFrom(settings, before == null ? Map.of() : before.properties());
         byte[] json = settings.remove(OTHER_FIELDS).toString().getBytes(UTF_8);
         boolean isRegistered = metadata.metadataFileLocation() != null;
         byte[] row = isRegistered ? json : CheckedProperties.marked(json);
         rows.put(RowKind.DEFINITION.of(tableId).pack(), row);
-        return of(row, schemas, rows::get);
+        return new Definition(tableId, shown(row, rows::get), schemas, Segment::compressed).readyForCommits();
     }
 
     /** Metadata without snapshots, refs, logs or earlier schemas. */
     public TableMetadata metadata() {
-        return metadata;
+        return parsed.get().metadata;
+    }
+
+    /** Its own properties. Like {@link #uuid} and {@link #formatVersion}, they take no parsing of a schema. */
+    public Map<String, String> properties() {
+        return placement.properties;
+    }
+
+    public String uuid() {
+        return placement.uuid;
+    }
+
+    /** Whether its table may be a copy of another. That never changes, so the first answer is kept. */
+    public boolean mayBeCopy(BooleanSupplier findOut) {
+        Boolean known = mayBeCopy;
+        if (known == null) {
+            known = findOut.getAsBoolean();
+            mayBeCopy = known;
+        }
+        return known;
     }
 
     /** The {@link #metadata()} with every schema that Iceberg's builder needs in order to apply these updates. */
     public TableMetadata metadataFor(List<MetadataUpdate> updates) {
-        Set<Integer> needed = new TreeSet<>(Set.of(metadata.currentSchemaId()));
+        Set<Integer> needed = new TreeSet<>(Set.of(metadata().currentSchemaId()));
         for (MetadataUpdate update : updates) {
             switch (update) {
                 case MetadataUpdate.SetCurrentSchema set -> needed.add(set.schemaId());
@@ -219,7 +274,7 @@ public final class Definition {
         Collection<StoredSchema> found =
                 Maps.filterKeys(schemas, needed::contains).values();
         return found.size() == 1
-                ? metadata
+                ? metadata()
                 : parse(found.stream().map(StoredSchema::json).collect(joining(",")));
     }
 
@@ -241,7 +296,7 @@ public final class Definition {
 
     /** The current schema. */
     public String schemaJson() {
-        return schemaJson;
+        return parsed.get().schemaJson;
     }
 
     /** The fields of one of its partition specs, as a manifest's header has them. */
@@ -249,31 +304,33 @@ public final class Definition {
         return partitionFields.computeIfAbsent(
                 specId,
                 _ -> JsonUtil.parse(
-                        PartitionSpecParser.toJson(metadata.spec(specId)),
+                        PartitionSpecParser.toJson(metadata().spec(specId)),
                         json -> json.get("fields").toString()));
     }
 
     public int formatVersion() {
-        return metadata.formatVersion();
+        return formatVersion;
     }
 
     public Territory territory() {
-        return territory;
+        return parsed.get().territory;
     }
 
     public String metadataDirectory() {
-        return metadataDirectory;
+        return parsed.get().metadataDirectory;
     }
 
     /** A value that is not a number counts as unset, so that it cannot block the commit that corrects it. */
     public long longProperty(String name, long fallback) {
-        String value = metadata.properties().get(name);
+        String value = properties().get(name);
         return value == null ? fallback : requireNonNullElse(Longs.tryParse(value.trim()), fallback);
     }
 
     /** Metadata files are compressed unless the table asks otherwise, because history is kept that way already. */
     boolean compressesFiles() {
-        return !metadata.property(TableProperties.METADATA_COMPRESSION, "gzip").equalsIgnoreCase("none");
+        return !properties()
+                .getOrDefault(TableProperties.METADATA_COMPRESSION, "gzip")
+                .equalsIgnoreCase("none");
     }
 
     /** Its JSON fields, without braces. */

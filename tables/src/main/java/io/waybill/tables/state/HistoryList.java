@@ -62,6 +62,11 @@ public final class HistoryList {
         return unread.size() == 0 ? EMPTY : new HistoryList(unread, List.of(), 0, List.of(), unread.size());
     }
 
+    /** A list that is all tail, and so is compressed only quickly, and only if it is sent. */
+    static HistoryList open(List<Entry> entries) {
+        return entries.isEmpty() ? EMPTY : new HistoryList(null, List.of(), 0, entries, entries.size());
+    }
+
     /** A list without a tail, which another can be put {@link #after}. */
     static HistoryList sealed(Stream<Entry> entries) {
         Chunk.Cutter cutter = new Chunk.Cutter();

@@ -16,7 +16,7 @@ public enum RowKind {
     PAST_DIRECTORIES('o'),
     /** By version: the metadata file that a registered table came with, for replays. A note with no name: its {@link Originals}. */
     ADOPTED('b'),
-    /** That another live table had its UUID or its lists when it was registered, or the id of a dropped one that had its UUID. */
+    /** That another live table had its UUID or its lists when it was registered, or the id of a dropped one that had its UUID, or that none had. */
     COPY('B'),
     /** The file that it was registered from, and what it was like then. See {@link Descent}. */
     SOURCE('S'),

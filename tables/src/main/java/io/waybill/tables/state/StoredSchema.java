@@ -3,6 +3,7 @@ package io.waybill.tables.state;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.waybill.tables.gzip.Segment;
+import java.util.function.Function;
 
 /**
  * One of a table's schemas, compressed and unparsed. A wide table may have hundreds, and a commit needs few of them.
@@ -10,8 +11,8 @@ import io.waybill.tables.gzip.Segment;
  * @param columnsHash equal for schemas that differ only in their id or their identifier fields
  */
 record StoredSchema(Segment segment, int columnsHash) {
-    static StoredSchema of(String json) {
-        return new StoredSchema(Segment.compressed(json.getBytes(UTF_8)), columnsHash(json));
+    static StoredSchema of(byte[] json, Function<byte[], Segment> compress) {
+        return new StoredSchema(compress.apply(json), columnsHash(new String(json, UTF_8)));
     }
 
     /** @param json as Iceberg writes it, with the columns last */

@@ -61,6 +61,25 @@ public record TableState(
         });
     }
 
+    /** See {@link WholeTable#toShow}. */
+    static TableState toShow(WholeTable rows, long id) {
+        Head head = requireNonNull(Head.read(rows, id));
+        Map<ListKind, HistoryList> lists = new EnumMap<>(ListKind.class);
+        for (ListKind kind : ListKind.ALL) {
+            List<Entry> entries = new ArrayList<>();
+            kind.scan(rows, id, head, 0, Long.MAX_VALUE, entries::add);
+            lists.put(kind, HistoryList.open(entries));
+        }
+        return new TableState(
+                id,
+                head,
+                Definition.toShow(rows, id),
+                refsIn(rows, id, head),
+                RecentSnapshots.NONE,
+                lists,
+                new AtomicReference<>());
+    }
+
     /** The version in a frozen view of the rows, which must have this one or a later one. */
     public TableState asIn(Rows rows, Ledger ledger) {
         Head then = requireNonNull(Head.read(rows, id));

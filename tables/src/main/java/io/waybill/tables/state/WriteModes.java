@@ -8,8 +8,8 @@ import com.google.common.primitives.Bytes;
 import java.util.Set;
 import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.SnapshotSummary;
-import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.util.PropertyUtil;
 
 /**
  * Makes merge-on-read the default of a streaming table, and of one that gets upserts. A copy-on-write statement would copy rows out of the reach
@@ -30,10 +30,11 @@ public final class WriteModes {
 
     /** Runs at every load, so it reads no row and parses nothing. */
     public ShownProperties of(TableState table, boolean isStreaming) {
-        TableMetadata metadata = table.definition().metadata();
-        return metadata.formatVersion() >= 2
+        Definition definition = table.definition();
+        return definition.formatVersion() >= 2
                         && (isStreaming
-                                || metadata.propertyAsBoolean(TableProperties.UPSERT_ENABLED, false)
+                                || PropertyUtil.propertyAsBoolean(
+                                        definition.properties(), TableProperties.UPSERT_ENABLED, false)
                                 || hasEqualityDeletes(table))
                 ? MERGE_ON_READ
                 : ShownProperties.NONE;
