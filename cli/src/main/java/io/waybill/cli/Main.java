@@ -11,6 +11,7 @@ import io.waybill.cli.admin.KeyCommand;
 import io.waybill.cli.admin.MemberCommands;
 import io.waybill.cli.admin.PrincipalCommands;
 import io.waybill.cli.admin.PropertiesCommand;
+import io.waybill.cli.admin.SlowCommand;
 import io.waybill.cli.admin.TableCommands;
 import io.waybill.cli.admin.UpkeepCommands;
 import io.waybill.cli.admin.WarehouseCommands;
@@ -44,6 +45,7 @@ import picocli.CommandLine.ScopeType;
             PropertiesCommand.class,
             EventsCommand.class,
             KeyCommand.class,
+            SlowCommand.class,
             PrincipalCommands.class,
             GroupCommands.class,
             GrantCommands.class,

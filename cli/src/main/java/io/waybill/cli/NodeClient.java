@@ -41,7 +41,7 @@ public final class NodeClient {
     private static final Pattern AUTHENTICATION =
             Pattern.compile("^/v1/(w-\\w+/)?(oauth|admin/(principals|groups|grants))");
     private static final Pattern OF_A_WAREHOUSE =
-            Pattern.compile("^/v1/(?!oauth/|nodes|config|admin/(?!principals|groups|grants))");
+            Pattern.compile("^/v1/(?!oauth/|nodes|config|admin/(?!principals|groups|grants|slow-commits))");
     private static final Duration READINESS_WAIT = Duration.ofSeconds(5);
 
     private final List<URI> nodes;

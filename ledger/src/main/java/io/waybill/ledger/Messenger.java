@@ -9,6 +9,7 @@ public interface Messenger {
     enum Kind {
         PING,
         REPORT,
+        SLOW_COMMITS,
         REQUEST,
         LARGE_REQUEST
     }

@@ -32,6 +32,9 @@ public final class Headers {
      */
     public static final String CLUSTER = "Waybill-Cluster";
 
+    /** Request: the caller's span, as W3C Trace Context names it. */
+    public static final String TRACEPARENT = "traceparent";
+
     /** Reply: the snapshot that the original commit added. */
     public static final String SNAPSHOT_ID = "Waybill-Snapshot-Id";
 

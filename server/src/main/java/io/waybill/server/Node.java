@@ -54,6 +54,9 @@ import io.waybill.server.security.AccessControl;
 import io.waybill.server.security.AuditLog;
 import io.waybill.server.security.Certificates;
 import io.waybill.server.sources.OpenSources;
+import io.waybill.server.trace.SlowCommits;
+import io.waybill.server.trace.Spans;
+import io.waybill.server.trace.Tracing;
 import io.waybill.server.warehouses.Catalogs;
 import io.waybill.server.warehouses.Fronts;
 import io.waybill.server.warehouses.OpenWarehouse;
@@ -124,6 +127,7 @@ public final class Node implements AutoCloseable {
     private final Events events;
     private final Metrics metrics = new Metrics();
     private final CarrierWatchdog carriers = new CarrierWatchdog(Node::halt);
+    private final Tracing tracing;
     private final Listener listener;
     private final List<Route> routes;
 
@@ -135,6 +139,8 @@ public final class Node implements AutoCloseable {
         secrets = new Secrets(config.list(Option.SECRETS_KEYS));
         stopDelay = config.duration(Option.STOP_DELAY);
         zone = config.zone();
+        Duration slowCommit = config.duration(Option.SLOW_COMMIT);
+        String collector = config.tracingEndpoint();
         Listener.Limits limits = config.limits();
         storage = openMountedStorage(config);
         archive = new ArchiveLocation(config);
@@ -200,6 +206,18 @@ public final class Node implements AutoCloseable {
         metrics.watch(healthGauges);
         metrics.watch(new CertificateGauges(certificates));
         audit = security.auditLog(seams.clock());
+        tracing = new Tracing(
+                config.id(),
+                slowCommit,
+                new SlowCommits(
+                        config.id(),
+                        security.authenticates(),
+                        config.dataDirectory().resolve("traces"),
+                        this::memberIds,
+                        raft.messenger()),
+                collector.isEmpty() ? null : new Spans(config.id(), collector),
+                seams.clock(),
+                System::nanoTime);
         routes = routes(cluster, new SpareKeys(ledger, seams.clock()));
         listener = new Listener(config.id(), routes, cluster.inFrontOf(access.gate()), limits);
         listener.watchStatuses(metrics::countReply);
@@ -293,7 +311,7 @@ public final class Node implements AutoCloseable {
                         call.abandoned())));
         Service entry = audit == null ? access.atEntry(routed) : audit.watch(access::atEntry, routed);
         Fronts fronts = new Fronts(raft, warehouses, config.warehouseNames(), access);
-        all.addAll(new IcebergApi(entry, spareKeys, config.warehouseNames(), fronts).routes());
+        all.addAll(new IcebergApi(tracing.watch(entry), spareKeys, config.warehouseNames(), fronts).routes());
         Vitals vitals = new Vitals(
                 storageProbe::requestTime, raft.logSyncs(), scheduler::delay, () -> liveness.weight(config.id()));
         metrics.watch(vitals);
@@ -313,6 +331,7 @@ public final class Node implements AutoCloseable {
         all.addAll(new HealthApi(id -> warehouses.require(id).health(), access).routes());
         all.addAll(Console.routes());
         all.add(metrics.route());
+        all.add(tracing.kept().route());
         all.replaceAll(route -> audit == null ? access.guard(route) : audit.watch(access::guard, route));
 
         return List.copyOf(all);
@@ -447,6 +466,7 @@ public final class Node implements AutoCloseable {
         }
         vertx.close().await();
         metrics.close();
+        tracing.close();
         carriers.close();
         raft.close();
         archive.close();

@@ -34,6 +34,7 @@ public final class NodeConfig {
     private static final String CLIENT = "client.";
     private static final Pattern NOT_LITERAL = Pattern.compile("^([\"']).*\\1$|^~/|\\s#|\\uFFFD");
     private static final Pattern PROTECTING = Pattern.compile("(auth|tls|audit)\\..*");
+    private static final Pattern OPTIONAL_URL = Pattern.compile("(https?://[\\w.:\\[\\]-]+/[\\w./-]+)?");
     private static final Pattern ZONE = Pattern.compile("[\\w.-]{0,63}");
     private static final Pattern SIZE = Pattern.compile("(?i)(\\d{1,12}) ?([KMG]?)B");
     private static final Pattern DURATION = Pattern.compile("(\\d{1,9}) ?(ms|s|m|h)");
@@ -157,6 +158,12 @@ public final class NodeConfig {
         } catch (IllegalArgumentException e) {
             throw new ConfigException("In the setting '%s': %s".formatted(option.key, e.getMessage()));
         }
+    }
+
+    /** Empty if the node exports no spans. */
+    String tracingEndpoint() {
+        return matching(Option.TRACING_ENDPOINT, OPTIONAL_URL, "a URL such as http://localhost:4318/v1/traces")
+                .group();
     }
 
     /** The address on which the node takes HTTP requests. */

@@ -94,6 +94,9 @@ enum Option {
     STS_ENDPOINT("credentials.sts-endpoint", ""),
     AUDIT_DIR("audit.dir", ""),
     AUDIT_SIZE("audit.size", "10GB"),
+    SLOW_COMMIT("tracing.slow-commit", "1s"),
+    /** Off, since it needs a collector. Set it to see the catalog's time within engines' traces (journal/slow-commits.md). */
+    TRACING_ENDPOINT("tracing.endpoint", ""),
     HTTP_BIND("http.bind", ""),
     ALLOWED_HOSTS("http.allowed-hosts", ""),
     /**

@@ -70,6 +70,7 @@ record NetworkMessenger(Engine engine, Leadership leadership, Network network, D
         return switch (kind) {
             case PING -> new Topics(Topic.PING, Topic.RELAYED_PING);
             case REPORT -> new Topics(Topic.REPORT, Topic.RELAYED_REPORT);
+            case SLOW_COMMITS -> new Topics(Topic.SLOW_COMMITS, Topic.RELAYED_SLOW_COMMITS);
             case REQUEST -> new Topics(Topic.REQUEST, Topic.RELAYED_REQUEST);
             case LARGE_REQUEST -> new Topics(Topic.LARGE_REQUEST, Topic.RELAYED_LARGE_REQUEST);
         };

@@ -44,6 +44,7 @@ public final class IcebergApi {
     /** The headers that the catalog gets as parameters, by names that are hashed once. */
     private static final List<Map.Entry<CharSequence, String>> PASSED_ON = List.of(
             Map.entry(HttpHeaders.IF_NONE_MATCH, "if-none-match"),
+            Map.entry(HttpHeaders.createOptimized(Headers.TRACEPARENT), Headers.TRACEPARENT),
             Map.entry(HttpHeaders.createOptimized(Headers.HELD), "held"),
             Map.entry(HttpHeaders.createOptimized(Headers.INTENT), "intent"),
             Map.entry(HttpHeaders.createOptimized(Headers.TIMEOUT), Deadline.TIMEOUT),

@@ -41,7 +41,7 @@ import java.util.stream.Stream;
 
 /** Watches requests pass, from outside the catalog. No label names a table or a writer, so the series stay few. */
 public final class Metrics implements AutoCloseable {
-    private static final String SERVER_TIMING = "Server-Timing";
+    public static final String SERVER_TIMING = "Server-Timing";
     private static final Duration[] BUCKETS = LongStream.of(
                     2, 5, 10, 20, 50, 100, 150, 250, 500, 1000, 3000, 10_000, 30_000)
             .mapToObj(Duration::ofMillis)
@@ -78,6 +78,10 @@ public final class Metrics implements AutoCloseable {
         }
         var _ = clock.scheduleAtFixedRate(() -> rates.endSecond(stageTimes()), 1, 1, SECONDS);
         var _ = clock.scheduleAtFixedRate(hotTables::endSlice, 1, HotTables.SLICE_SECONDS, SECONDS);
+    }
+
+    public static boolean isCommit(Request request) {
+        return Outcome.COMMITS.contains(request.operation());
     }
 
     public Costs costs() {
@@ -122,7 +126,7 @@ public final class Metrics implements AutoCloseable {
                 long took = System.nanoTime() - start;
                 Outcome outcome = Outcome.of(reply);
                 timerOf(new Kind(request.operation(), outcome)).record(took, NANOSECONDS);
-                if (Outcome.COMMITS.contains(request.operation())) {
+                if (isCommit(request)) {
                     rates.record(outcome, took);
                 }
                 if (reply.headers().containsKey(Headers.OWNER)) {
@@ -143,7 +147,7 @@ public final class Metrics implements AutoCloseable {
             return request.operation().mutates() ? withStages(reply) : reply;
         };
         return request -> {
-            if (request.relayed() || !Outcome.COMMITS.contains(request.operation())) {
+            if (request.relayed() || !isCommit(request)) {
                 return catalog.apply(request);
             }
             long start = System.nanoTime();

@@ -21,6 +21,7 @@ import io.waybill.server.api.Service;
 import io.waybill.server.http.Call;
 import io.waybill.server.http.Rejection;
 import io.waybill.server.http.Route;
+import io.waybill.server.log.LogFiles;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -45,8 +46,8 @@ public final class AuditLog implements AutoCloseable {
     private static final List<String> OPERATORS_FIELDS = List.of("name", "id", "member", "principal", "location");
 
     private final AuditLock lock;
-    private final AuditFiles files;
-    private final AuditFiles overflow;
+    private final LogFiles files;
+    private final LogFiles overflow;
     private final OpenChanges open;
     private final AuditedReads reads;
     private final InstantSource clock;
@@ -58,9 +59,9 @@ public final class AuditLog implements AutoCloseable {
             .asMap());
 
     public AuditLog(Path directory, long maxBytes, InstantSource clock) {
-        this.files = new AuditFiles(directory, "audit", maxBytes);
+        this.files = new LogFiles(directory, "audit", maxBytes);
         this.lock = new AuditLock(directory);
-        this.overflow = new AuditFiles(directory, "overflow", maxBytes / 10);
+        this.overflow = new LogFiles(directory, "overflow", maxBytes / 10);
         this.open = new OpenChanges(directory, maxBytes / 10, files);
         this.reads = new AuditedReads(directory, maxBytes / 2, clock);
         this.clock = clock;

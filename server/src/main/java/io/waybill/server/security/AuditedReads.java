@@ -6,6 +6,7 @@ import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.waybill.server.http.Call;
 import io.waybill.server.http.Route;
+import io.waybill.server.log.LogFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -25,7 +26,7 @@ final class AuditedReads implements AutoCloseable {
     private static final long MINUTE_MILLIS = 60_000;
     private static final int SLOTS = 1 << 17;
 
-    private final AuditFiles files;
+    private final LogFiles files;
     private final InstantSource clock;
 
     /** Its key is secret, so that nobody can make a read pass for one that has been logged. */
@@ -35,7 +36,7 @@ final class AuditedReads implements AutoCloseable {
     private final AtomicLongArray logged = new AtomicLongArray(SLOTS);
 
     AuditedReads(Path directory, long maxBytes, InstantSource clock) {
-        this.files = new AuditFiles(directory, "reads", maxBytes);
+        this.files = new LogFiles(directory, "reads", maxBytes);
         this.clock = clock;
     }
 

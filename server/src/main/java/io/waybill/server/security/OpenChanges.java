@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
+import io.waybill.server.log.LogFiles;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -19,8 +20,8 @@ final class OpenChanges implements AutoCloseable {
     private static final long MAX_BYTES = 40 << 20;
     private static final byte[] ENDED = "{}".getBytes(UTF_8);
 
-    private final AuditFiles log;
-    private final AuditFiles journal;
+    private final LogFiles log;
+    private final LogFiles journal;
     private final long keptBytes;
     private final SequencedMap<Long, Change> open = new LinkedHashMap<>();
     private long lastNumber;
@@ -32,10 +33,10 @@ final class OpenChanges implements AutoCloseable {
      */
     record Change(long number, long offset, long failures, byte[] line, CompletableFuture<Void> stored) {}
 
-    OpenChanges(Path directory, long maxBytes, AuditFiles log) {
+    OpenChanges(Path directory, long maxBytes, LogFiles log) {
         long size = Math.min(maxBytes, MAX_BYTES);
         this.log = log;
-        this.journal = new AuditFiles(directory, "open", size);
+        this.journal = new LogFiles(directory, "open", size);
         this.keptBytes = size / 2;
         recover();
     }

@@ -10,6 +10,7 @@ import io.waybill.catalog.Request;
 import io.waybill.protocol.Problem;
 import io.waybill.server.api.Service;
 import io.waybill.server.http.Route;
+import io.waybill.server.log.LogFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -48,7 +49,7 @@ class UnansweredChangeTest {
     void aChangeGetsItsAuditLineThoughTheLogCannotBeWrittenAtTheNextStart(@TempDir Path dir) throws Exception {
         Files.writeString(dir.resolve("open-0.jsonl"), "1 {\"principal\":\"dropper\",\"status\":null}\n");
         Path newest = dir.resolve("audit-0.jsonl");
-        try (AuditFiles log = new AuditFiles(dir, "audit", 1_000_000)) {
+        try (LogFiles log = new LogFiles(dir, "audit", 1_000_000)) {
             Files.delete(newest);
             Files.createDirectory(newest);
             try (OpenChanges open = new OpenChanges(dir, 100_000, log)) {

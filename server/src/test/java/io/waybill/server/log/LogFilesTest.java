@@ -1,4 +1,4 @@
-package io.waybill.server.security;
+package io.waybill.server.log;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,11 +13,11 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class AuditFilesTest {
+class LogFilesTest {
     @Test
     void keepsTheNewestLinesInOrderInTenPrivateFiles(@TempDir Path dir) throws IOException {
         Files.writeString(dir.resolve("audit-0.jsonl"), "1000\n");
-        try (AuditFiles files = new AuditFiles(dir, "audit", 500)) {
+        try (LogFiles files = new LogFiles(dir, "audit", 500)) {
             IntStream.range(1001, 1205)
                     .forEach(n ->
                             files.append(Integer.toString(n).getBytes(UTF_8)).join());

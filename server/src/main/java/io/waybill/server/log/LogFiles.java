@@ -1,4 +1,4 @@
-package io.waybill.server.security;
+package io.waybill.server.log;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
@@ -39,8 +39,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Lines in rotating files that only the node's own user can read. The newest are in {@code NAME-0.jsonl}. */
-final class AuditFiles implements AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(AuditFiles.class);
+public final class LogFiles implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(LogFiles.class);
     private static final int FILES = 10;
     private static final int MAX_WAIT_SECONDS = 5;
     private static final long MAX_WAITING_BYTES = 8 << 20;
@@ -62,17 +62,18 @@ final class AuditFiles implements AutoCloseable {
     private final AtomicBoolean isLazyFlushPlanned = new AtomicBoolean();
     private final AtomicLong dropped = new AtomicLong();
     private final AtomicLong failures = new AtomicLong();
-    private final ScheduledExecutorService writer = Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().daemon().name("audit").factory());
+    private final ScheduledExecutorService writer;
     private volatile long nextSyncNanos = System.nanoTime();
     private @Nullable Newest newest;
 
     /** The open file, as this node left it. */
     private record Newest(FileChannel channel, Object fileKey, long size) {}
 
-    AuditFiles(Path directory, String name, long maxBytes) {
+    public LogFiles(Path directory, String name, long maxBytes) {
         this.name = name;
         this.directory = directory;
+        this.writer = Executors.newSingleThreadScheduledExecutor(
+                Thread.ofPlatform().daemon().name(name).factory());
         this.bytesPerFile = Math.max(1, maxBytes / FILES);
         try {
             open().close();
@@ -84,7 +85,7 @@ final class AuditFiles implements AutoCloseable {
                 }
             }
         } catch (IOException e) {
-            throw new UncheckedIOException("Cannot write the audit log in " + directory, e);
+            throw new UncheckedIOException("Cannot write " + file(0), e);
         }
     }
 
@@ -93,7 +94,7 @@ final class AuditFiles implements AutoCloseable {
      *
      * @return completes once the line is on disk, or the disk has failed or stalled
      */
-    CompletableFuture<Void> append(byte[] line) {
+    public CompletableFuture<Void> append(byte[] line) {
         waiting.add(line);
         if (waitingBytes.addAndGet(line.length) > MAX_WAITING_BYTES) {
             flush();
@@ -102,7 +103,7 @@ final class AuditFiles implements AutoCloseable {
     }
 
     /** Takes a line unless its like have filled half of the newest file, so that they alone never cause a rotation. */
-    boolean offerMinor(byte[] line) {
+    public boolean offerMinor(byte[] line) {
         boolean fits = minorBytes.addAndGet(line.length + 1L) <= bytesPerFile / 2;
         if (fits) {
             var _ = append(line);
@@ -115,7 +116,7 @@ final class AuditFiles implements AutoCloseable {
      *
      * @return false if it was dropped, since the disk has fallen behind
      */
-    boolean offerLazily(byte[] line) {
+    public boolean offerLazily(byte[] line) {
         if (waitingBytes.get() > MAX_WAITING_BYTES) {
             dropped.incrementAndGet();
             return false;
@@ -141,7 +142,7 @@ final class AuditFiles implements AutoCloseable {
     }
 
     /** Oldest first. */
-    synchronized void forEachLine(Consumer<String> reader) {
+    public synchronized void forEachLine(Consumer<String> reader) {
         for (int age = FILES - 1; age >= 0; age--) {
             try {
                 new String(Files.readAllBytes(file(age)), UTF_8).lines().forEach(reader);
@@ -153,7 +154,7 @@ final class AuditFiles implements AutoCloseable {
         }
     }
 
-    synchronized void erase() {
+    public synchronized void erase() {
         release();
         for (int age = FILES - 1; age >= 0; age--) {
             try {
@@ -190,7 +191,7 @@ final class AuditFiles implements AutoCloseable {
     }
 
     /** Writes the lines that wait. */
-    synchronized void flush() {
+    public synchronized void flush() {
         Queue<byte[]> lines = new ArrayDeque<>();
         for (int left = waiting.size(); left > 0; left--) {
             lines.add(waiting.remove());
@@ -204,7 +205,7 @@ final class AuditFiles implements AutoCloseable {
         } catch (IOException e) {
             release();
             failures.incrementAndGet();
-            LOG.error("The audit log in {} lost up to {} lines: {}", directory, count, e.toString());
+            LOG.error("{} lost up to {} lines: {}", file(0), count, e.toString());
         } finally {
             waitingBytes.addAndGet(-bytes);
         }
@@ -214,7 +215,7 @@ final class AuditFiles implements AutoCloseable {
     }
 
     /** How often lines have been lost. */
-    long failures() {
+    public long failures() {
         return failures.get();
     }
 
