@@ -1,5 +1,6 @@
 package io.waybill.cli;
 
+import io.waybill.cli.admin.StandbyCommands;
 import io.waybill.cli.admin.BackupCommands;
 import io.waybill.cli.admin.ClusterCommands;
 import io.waybill.cli.admin.CutOverCommand;
@@ -52,6 +53,8 @@ import picocli.CommandLine.ScopeType;
             BackupCommands.class,
             ImportCommand.class,
             CutOverCommand.class
+            StandbyCommands.class,
+            ImportCommand.class
         })
 public final class Main {
     private Main() {}

@@ -47,7 +47,11 @@ public record Gap(long endMillis, long filesMillis, long keysMillis) {
 
     /** Each call gives new times, since they also tell one gap from the next. */
     public Gap endingAt(long millis) {
-        return new Gap(Math.max(endMillis + 1, millis), filesMillis, keysMillis).doubtingFilesAt(millis);
+        return reaching(millis).doubtingFilesAt(millis);
+    }
+
+    public Gap reaching(long millis) {
+        return new Gap(Math.max(endMillis + 1, millis), filesMillis, keysMillis);
     }
 
     public Gap doubtingFilesAt(long millis) {

@@ -106,6 +106,7 @@ public final class Node implements AutoCloseable {
     private final String zone;
     private final FileIO storage;
     private final ArchiveLocation archive;
+    private final OriginStorage origin;
     private final StorageProbe storageProbe;
     private final Batching batching;
     private final RaftLedger raft;
@@ -144,11 +145,13 @@ public final class Node implements AutoCloseable {
         Listener.Limits limits = config.limits();
         storage = openMountedStorage(config);
         archive = new ArchiveLocation(config);
+        origin = OriginStorage.of(config);
         raft = RaftLedger.open(seams.raft()
                 .apply(raftConfig(config, storage)
                         .clock(MachineClock.withWall(seams.clock()))
                         .tls(certificates == null ? null : certificates::forNodes)
                         .archive(archive.config())
+                        .origin(origin.marks())
                         .batching(PacedPolling::pause, PacedPolling::new)
                         .mayReach(seams.mayReach())));
         Ledger ledger = new WatchedLedger(seams.ledger().apply(raft), metrics.costs());
@@ -470,6 +473,7 @@ public final class Node implements AutoCloseable {
         carriers.close();
         raft.close();
         archive.close();
+        origin.close();
         warehouses.close();
         sources.close();
         if (audit != null) {
@@ -505,7 +509,7 @@ public final class Node implements AutoCloseable {
         return storage;
     }
 
-    private static FileIO openStorage(NodeConfig config) {
+    static FileIO openStorage(NodeConfig config) {
         return Storage.open(config.catalog().warehouses(), config.storage());
     }
 
@@ -513,7 +517,7 @@ public final class Node implements AutoCloseable {
         return new BlobMarks(storage, config.catalog().warehouses());
     }
 
-    private static RaftConfig raftConfig(NodeConfig config, FileIO storage) {
+    static RaftConfig raftConfig(NodeConfig config, FileIO storage) {
         return new RaftConfig(config.self(), config.founders(), config.dataDirectory(), marks(config, storage))
                 .electionTimeout(config.duration(Option.ELECTION_TIMEOUT))
                 .marksEveryCommit(config.flag(Option.MARK_EVERY_COMMIT))

@@ -113,7 +113,7 @@ public final class NodeConfig {
     }
 
     private static boolean isOpenEnded(String key) {
-        return key.startsWith(STORAGE) || key.startsWith(CLIENT) || key.startsWith(CredentialsConfig.OF_NAMESPACE);
+        return key.startsWith(STORAGE) || key.startsWith(CLIENT) || key.startsWith(CredentialsConfig.OF_NAMESPACE) || key.startsWith(OriginStorage.SETTINGS) || key.startsWith(Replicas.SETTINGS);
     }
 
     public String id() {

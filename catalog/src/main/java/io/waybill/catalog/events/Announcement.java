@@ -1,5 +1,9 @@
 package io.waybill.catalog.events;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.waybill.ledger.Command;
+import java.util.function.Supplier;
+import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.waybill.ledger.Edit;
@@ -32,6 +36,19 @@ public record Announcement(WarehouseId warehouse, String principal, List<Event> 
                 .fixed(warehouse.value())
                 .raw(value)
                 .pack();
+    }
+
+    /** That of a command, unless it has no events. */
+    public static Optional<Announcement> in(Command command) {
+        return command.edits().stream()
+                .filter(Edit.Append.class::isInstance)
+                .map(edit -> read(((Edit.Append) edit).value()))
+                .findFirst();
+    }
+
+    /** Adds its events as the feed shows them, but without cursors. */
+    public void describe(Supplier<ObjectNode> objects) {
+        events.forEach(event -> Occurrence.describe(event, principal, objects.get()));
     }
 
     static Announcement read(byte[] value) {

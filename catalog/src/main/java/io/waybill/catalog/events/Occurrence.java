@@ -53,10 +53,15 @@ record Occurrence(
     }
 
     void describe(ObjectNode json) {
-        json.put("cursor", cursor.in(warehouse).toString())
-                .put("time-ms", cursor.timeMillis())
-                .put("operation", event.kind().operation);
-        describe(event.name(), json)
+        json.put("cursor", cursor.in(warehouse).toString()).put("time-ms", cursor.timeMillis());
+        describe(event, principal, json);
+        if (transaction != null) {
+            json.put("transaction", transaction.in(warehouse).toString());
+        }
+    }
+
+    static void describe(Event event, String principal, ObjectNode json) {
+        describe(event.name(), json.put("operation", event.kind().operation))
                 .put("table-uuid", event.tableUuid())
                 .put("snapshot-id", event.snapshotId())
                 .put("principal", emptyToNull(principal));
@@ -65,9 +70,6 @@ record Occurrence(
         }
         if (event.renamedFrom() != null) {
             describe(event.renamedFrom(), json.putObject("renamed-from"));
-        }
-        if (transaction != null) {
-            json.put("transaction", transaction.in(warehouse).toString());
         }
         Alteration.describe(event.alterations(), json);
     }

@@ -1,5 +1,13 @@
 package io.waybill.catalog.views;
 
+import org.apache.iceberg.util.JsonUtil;
+import io.waybill.tables.state.NewVersion;
+import io.waybill.catalog.warehouses.WarehouseLedger;
+import io.waybill.ledger.KeyTag;
+import io.waybill.ledger.Edit;
+import io.waybill.ledger.Command;
+import java.util.ArrayList;
+import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.waybill.catalog.names.Names;
@@ -16,7 +24,7 @@ import org.apache.iceberg.view.ViewMetadata;
 import org.jspecify.annotations.Nullable;
 
 /** A view's row holds the reply to a load. */
-final class ViewRows {
+public final class ViewRows {
     private static final int MAX_BYTES = 8 << 20;
 
     private ViewRows() {}
@@ -57,6 +65,22 @@ final class ViewRows {
         Unpacker in = new Unpacker(row);
         var _ = in.tag();
         return CheckedProperties.shown(in.bytes(), "/metadata/properties", rows::get);
+    }
+
+    /** The metadata files of the views that a command stores, in any warehouse. */
+    public static List<NewVersion.LooseFile> filesIn(Command command) {
+        List<NewVersion.LooseFile> files = new ArrayList<>();
+        for (Edit edit : command.edits()) {
+            if (edit instanceof Edit.Put put
+                    && WarehouseLedger.withoutPrefix(put.key())[0] == KeyTag.NAME.value()
+                    && Names.kindOf(put.value()) == Names.Kind.VIEW) {
+                Unpacker in = new Unpacker(put.value());
+                var _ = in.tag();
+                String file = JsonUtil.parse(in.text(), json -> JsonUtil.getString("metadata-location", json));
+                files.add(new NewVersion.LooseFile(file, put));
+            }
+        }
+        return files;
     }
 
     static ViewMetadata metadata(byte[] row, Rows rows) {

@@ -84,6 +84,12 @@ class Output {
                         .toList());
     }
 
+    /** Prints an object as {@link #fields} does, but one of its fields as a table below. */
+    void fieldsAndTable(ObjectNode object, String rows, String... columns) {
+        fields(json ? object : object.deepCopy().without(rows));
+        furtherTable(object.path(rows), columns);
+    }
+
     /** Reports a change that has no other result. */
     void done(String message) {
         print(object().put("result", message), List.of(List.of(Terminal.safe(message))));

@@ -115,7 +115,7 @@ final class EarlyKeys {
         return out.pack();
     }
 
-    private static long mintedAt(UUID key) {
+    static long mintedAt(UUID key) {
         return key.getMostSignificantBits() >>> 16;
     }
 

@@ -76,8 +76,12 @@ final class Epochs implements Restore.Clusters {
     }
 
     Epochs(RaftConfig config) {
-        this.storage = config.marks();
-        this.clock = config.clock();
+        this(config.marks(), config.clock());
+    }
+
+    Epochs(MarkStore storage, MachineClock clock) {
+        this.storage = storage;
+        this.clock = clock;
     }
 
     /**
@@ -88,9 +92,7 @@ final class Epochs implements Restore.Clusters {
     Won claim(long cluster, Iterable<String> known) {
         // Before the claim, so that a claimant which is paused later on halts no cluster that was restored meanwhile.
         Set<String> others = Sets.newTreeSet(known);
-        for (MarkStore location : storage.locations()) {
-            inStorage(() -> MarkListing.backgroundMarksIn(location)).forEach(mark -> others.add(clusterOf(mark)));
-        }
+        others.addAll(withMarks());
         Claim own = new Claim(claims().stream().mapToLong(Claim::number).max().orElse(0) + 1, cluster);
         writeEverywhere(own.nameIn(CLAIMS));
         List<Claim> earlier = requireNewest(own);
@@ -111,6 +113,15 @@ final class Epochs implements Restore.Clusters {
             var _ = requireNewest(own);
         }
         return new Won(new Epoch(cluster, own.number, false), !others.isEmpty());
+    }
+
+    /** The ids of the clusters whose nodes have left marks. */
+    List<String> withMarks() {
+        return storage.locations().stream()
+                .flatMap(location -> inStorage(() -> MarkListing.backgroundMarksIn(location)).stream())
+                .map(Epochs::clusterOf)
+                .distinct()
+                .toList();
     }
 
     /** The number that a cluster has last claimed, which says nothing of whether it won. */

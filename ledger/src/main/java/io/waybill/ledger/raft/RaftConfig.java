@@ -36,6 +36,7 @@ public final class RaftConfig {
     private boolean marksEveryCommit = true;
     private @Nullable Supplier<MutualTls> tls;
     private @Nullable ArchiveConfig archive;
+    private @Nullable MarkStore origin;
     private @Nullable PacketFilter packetFilter;
 
     /**
@@ -66,6 +67,17 @@ public final class RaftConfig {
     public RaftConfig mayReach(Predicate<String> value) {
         mayReach = value;
         return this;
+    }
+
+    /** The marks in the storage of which this node's is a replica. */
+    public RaftConfig origin(@Nullable MarkStore value) {
+        origin = value;
+        return this;
+    }
+
+    @Nullable
+    MarkStore origin() {
+        return origin;
     }
 
     /** Loses packets. It is here for the fault tests. */

@@ -219,6 +219,11 @@ public final class RaftLedger implements Ledger, AutoCloseable {
         return replication.succession.epoch();
     }
 
+    /** The ids of the clusters in another region that this one was promoted over, and has yet to fence. */
+    public List<String> unfenced() {
+        return Origin.unfencedIn(rows());
+    }
+
     @Override
     public boolean mayDeleteFiles() {
         return replication.fence.isOpen()

@@ -334,6 +334,12 @@ final class Replication implements AutoCloseable {
             }
             fence.look();
         });
+        Origin origin = new Origin(config);
+        every(Origin.TRY_EVERY, () -> {
+            if (leadership.termLed() != 0) {
+                origin.fenceIfOwed(ledger, directory.cluster());
+            }
+        });
         every(PULSE, () -> {
             engine.timeout().pulse();
             clock.advanceTo(store.timeMillis());

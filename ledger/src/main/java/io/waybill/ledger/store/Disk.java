@@ -66,7 +66,7 @@ public final class Disk {
         sync(target);
     }
 
-    static void rename(Path from, Path to) throws IOException {
+    public static void rename(Path from, Path to) throws IOException {
         Files.move(from, to);
         sync(to.resolve(".."));
     }

@@ -71,6 +71,34 @@ public sealed class Replica permits Store {
                 verdicts.add(decide(command, state, batch, feed, at));
             }
         }
+        write(batch, feed, at);
+        return verdicts;
+    }
+
+    /** Stores commands whose verdicts a {@link Backlog} has given, and the position up to which it has decided. */
+    final synchronized void applyDecided(List<Backlog.Pending> commands, Position at) {
+        Batch batch = new Batch();
+        FeedWriter feed = new FeedWriter(rows());
+        for (Backlog.Pending pending : commands) {
+            // The present time, since the feed and the notes' periods never go back.
+            pending.command().edits().forEach(edit -> make(edit, batch, feed, at.index(), at.timeMillis()));
+            Claim claim = pending.command().claim();
+            if (claim != null) {
+                KeyRecords.add(batch, claim, pending.timeMillis());
+            }
+        }
+        write(batch, feed, at);
+    }
+
+    final View view() {
+        return backend;
+    }
+
+    static Rows rowsOf(View view, long timeMillis) {
+        return new RowsOf(view, () -> timeMillis);
+    }
+
+    private void write(Batch batch, FeedWriter feed, Position at) {
         for (Feed.Block block : feed.blocks()) {
             for (Edit edit : block.edits()) {
                 make(edit, batch, feed, at.index(), block.timeMillis());
@@ -81,7 +109,6 @@ public sealed class Replica permits Store {
         stamps.during(batch.changes(), () -> backend.write(batch));
         position = at;
         sweep();
-        return verdicts;
     }
 
     /** The index of the last entry that the rows include, or 0. */
@@ -164,7 +191,8 @@ public sealed class Replica permits Store {
                 .toList();
     }
 
-    private static Verdict decide(Command command, View state, Batch batch, FeedWriter feed, Position at) {
+    /** The verdict of a command that does not apply, or null if it does. */
+    static @Nullable Verdict refusalOf(Command command, View state, Position at) {
         Claim claim = command.claim();
         Verdict byKey = claim == null ? null : KeyRecords.judge(state, claim.key(), at);
         if (byKey != null) {
@@ -176,6 +204,15 @@ public sealed class Replica permits Store {
                 return new Verdict.Stale();
             }
         }
+        return null;
+    }
+
+    private static Verdict decide(Command command, View state, Batch batch, FeedWriter feed, Position at) {
+        Verdict refusal = refusalOf(command, state, at);
+        if (refusal != null) {
+            return refusal;
+        }
+        Claim claim = command.claim();
         command.edits().forEach(edit -> make(edit, batch, feed, at.index(), at.timeMillis()));
         if (claim != null) {
             KeyRecords.add(batch, claim, at.timeMillis());

@@ -52,6 +52,11 @@ public final class Store extends Replica implements AutoCloseable {
     /** Edits a restored store before its log begins, and has it refuse these unknown keys and all from before a time. */
     public synchronized void prepare(Collection<UUID> keys, long untilMillis, List<Edit.Put> rows) {
         checkState(appliedIndex() == 0, "Only the log may change a store once it has begun");
+        amend(keys, untilMillis, rows);
+    }
+
+    /** The same for a store that is still to be {@linkplain #rewind rewound}. */
+    public synchronized void amend(Collection<UUID> keys, long untilMillis, List<Edit.Put> rows) {
         writes.drain();
         replace(() -> disk.use(database -> {
             Batch batch = new Batch();

@@ -165,6 +165,7 @@ public final class ClusterApi {
                 .putPOJO("tables-outside-warehouse", health.tablesWith(Finding.OUTSIDE_WAREHOUSE))
                 .put("epoch", ledger.epoch().number())
                 .put("drill", ledger.epoch().isDrill())
+                .put("old-region-unfenced", !ledger.unfenced().isEmpty())
                 .put("ready", status.ready())
                 .put("problem", status.problem());
     }

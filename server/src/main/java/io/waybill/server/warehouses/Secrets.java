@@ -73,7 +73,7 @@ public final class Secrets {
     }
 
     /** Settings as the ledger holds them. */
-    Map<String, String> stored(Map<String, String> settings) {
+    public Map<String, String> stored(Map<String, String> settings) {
         return withSecrets(settings, this::encrypt);
     }
 

@@ -1,5 +1,8 @@
 package io.waybill.ledger.raft.archive;
 
+import java.util.stream.Gatherers;
+import java.util.stream.Collectors;
+import java.util.Set;
 import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -88,6 +91,27 @@ record Archive(MarkStore storage, String cluster) {
 
     List<StoredFile> filesOf(Checkpoint checkpoint) {
         return new Unpacker(read(checkpoint.name())).untilEnd(StoredFile::unpack);
+    }
+
+    /** A replica may get a checkpoint's manifest before its files. */
+    boolean hasAllOf(Checkpoint checkpoint) {
+        List<StoredFile> files = filesOf(checkpoint);
+        Set<String> chunks = chunksBeside(files);
+        return files.stream().allMatch(file -> isAmong(file, chunks));
+    }
+
+    /** The paths of all that the folders of some files hold. */
+    Set<String> chunksBeside(List<StoredFile> files) {
+        return files.stream()
+                .map(file -> path(file.folder()))
+                .distinct()
+                .gather(Gatherers.mapConcurrent(FOLDERS_AT_ONCE, storage::list))
+                .flatMap(List::stream)
+                .collect(Collectors.toSet());
+    }
+
+    boolean isAmong(StoredFile file, Set<String> chunks) {
+        return file.chunks().stream().map(this::path).allMatch(chunks::contains);
     }
 
     List<String> list(String folder) {

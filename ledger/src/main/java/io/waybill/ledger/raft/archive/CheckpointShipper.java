@@ -145,14 +145,9 @@ record CheckpointShipper(
         List<StoredFile> wanted = files.stream()
                 .filter(file -> Files.exists(draft.resolve(file.name())))
                 .toList();
-        Set<String> chunks = wanted.stream()
-                .map(file -> archive.path(file.folder()))
-                .distinct()
-                .gather(Gatherers.mapConcurrent(READS_AT_ONCE, archive.storage()::list))
-                .flatMap(List::stream)
-                .collect(Collectors.toSet());
+        Set<String> chunks = archive.chunksBeside(wanted);
         return wanted.stream()
-                .filter(file -> file.chunks().stream().map(archive::path).allMatch(chunks::contains))
+                .filter(file -> archive.isAmong(file, chunks))
                 .collect(Collectors.toMap(StoredFile::identity, file -> file, (_, newer) -> newer));
     }
 

@@ -48,7 +48,6 @@ public final class Restore {
     /** A cluster that serves adds five entries a second, even if it is idle. */
     private static final Duration LONGEST_SILENCE = Duration.ofSeconds(2);
 
-    private static final int READS_AT_ONCE = 32;
     private static final int WRITE_ENTRIES = 4096;
 
     private final Archive archive;
@@ -58,7 +57,7 @@ public final class Restore {
     private final boolean isNamed;
     private final long untilMillis;
     private final Consumer<String> progress;
-    private final RateLimiter reports = RateLimiter.create(0.5);
+    private final ArchiveReader reader;
     private Chain chain;
 
     /** Learns what a restore leaves out, in terms that the ledger does not know. */
@@ -90,6 +89,7 @@ public final class Restore {
         this.isNamed = request.cluster() != null;
         this.untilMillis = until == null ? Long.MAX_VALUE : until.toEpochMilli();
         this.progress = request.progress();
+        this.reader = new ArchiveReader(archive, progress);
         this.marks = marks;
         this.chain = Chain.to(untilMillis, archive, marks);
         requireFilesKept();
@@ -105,7 +105,7 @@ public final class Restore {
      *     the archive has proved sound, and before the store appears. What was shipped meanwhile is restored too.
      */
     public void into(Path directory, BiConsumer<Rows, List<String>> fence, Observer observer) {
-        Backups.restore(directory, this::download, store -> {
+        Backups.restore(directory, into -> reader.download(chain.checkpoint(), into), store -> {
             replay(store);
             requireServedThen(store);
             requireFilesKept(); // A cluster that still runs has gone on deleting.
@@ -115,7 +115,7 @@ public final class Restore {
             fence.accept(store.rows(), Lists.asList(cluster(), successors.toArray(String[]::new)));
             chain = chain.renewed(untilMillis, archive, marks);
             replay(store);
-            showDropped(store.appliedIndex(), observer);
+            reader.showLater(chain.later(), store.appliedIndex(), entry -> observer.dropped(Commands.decode(entry.command())));
             successors.forEach(successor -> progress.accept(
                     "Cluster %s had replaced this one. Whatever it committed is left out, and is not in the report."
                             .formatted(successor)));
@@ -184,7 +184,7 @@ public final class Restore {
      * A cluster that began empty after the disks were lost is newer than the one to restore, so age cannot decide. One that
      * was lost during its first checkpoint counts too, since passing over it would hide the loss of its commits.
      */
-    private static Archive choose(MarkStore storage, @Nullable String wanted, Predicate<String> isReplaced) {
+    static Archive choose(MarkStore storage, @Nullable String wanted, Predicate<String> isReplaced) {
         List<Archive> all = Archive.allIn(storage);
         checkArgument(!all.isEmpty(), "The archive is empty. Check archive.location");
         List<Archive> candidates = all.stream()
@@ -206,25 +206,11 @@ public final class Restore {
                 : "%s has checkpoints from %s to %s".formatted(archive.cluster(), times.getFirst(), times.getLast());
     }
 
-    private void download(Path directory) {
-        List<Map.Entry<String, Path>> chunks = archive.filesOf(chain.checkpoint()).stream()
-                .flatMap(file -> file.chunks().stream().map(chunk -> Map.entry(chunk, directory.resolve(file.name()))))
-                .toList();
-        readEach("Downloading the checkpoint", chunks, chunk -> archive.read(chunk.getKey()), (chunk, content) -> {
-            try (OutputStream out =
-                    Files.newOutputStream(chunk.getValue(), StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
-                out.write(content.array(), content.arrayOffset(), content.limit());
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
-        });
-    }
-
     private void replay(Store store) {
         List<Segment> rest = chain.segments().stream()
                 .filter(segment -> segment.last().getIndex() > store.appliedIndex())
                 .toList();
-        readEach("Replaying the log", rest, this::roundsOf, (_, rounds) -> {
+        reader.readEach("Replaying the log", rest, reader::roundsOf, (_, rounds) -> {
             List<Entry> write = new ArrayList<>();
             for (List<Entry> round : rounds) {
                 if (round.getFirst().timeMillis() > untilMillis) {
@@ -237,51 +223,6 @@ public final class Restore {
                 }
             }
             store.apply(write);
-        });
-    }
-
-    /** Damage here must not stop the restore, since it may be the very reason for going back. */
-    private void showDropped(long restoredIndex, Observer observer) {
-        Function<Segment, List<List<Entry>>> readable = segment -> {
-            try {
-                return roundsOf(segment);
-            } catch (DamagedArchiveException e) {
-                progress.accept(e.getMessage() + ". The report of what is lost leaves its commits out.");
-                return List.of();
-            }
-        };
-        readEach(
-                "Reading what came later",
-                chain.later(),
-                readable,
-                (_, rounds) -> rounds.stream()
-                        .flatMap(List::stream)
-                        .filter(entry ->
-                                entry.index() > restoredIndex && entry.command().hasRemaining())
-                        .forEach(entry -> observer.dropped(Commands.decode(entry.command()))));
-    }
-
-    private List<List<Entry>> roundsOf(Segment segment) {
-        List<List<Entry>> rounds = new ArrayList<>();
-        long index = segment.after().getIndex();
-        for (byte[] round : new Unpacker(archive.read(segment.name())).untilEnd(Unpacker::bytes)) {
-            index++;
-            if (round.length > 0) {
-                rounds.add(PackedRounds.commands(index, round));
-            }
-        }
-        checkState(index == segment.last().getIndex(), "%s ends with entry %s", archive.path(segment.name()), index);
-        return rounds;
-    }
-
-    /** Reads ahead on other threads, and uses the results in order on this one. */
-    private <T, R> void readEach(String step, List<T> items, Function<T, R> read, BiConsumer<T, R> use) {
-        AtomicInteger done = new AtomicInteger();
-        items.stream().gather(Gatherers.mapConcurrent(READS_AT_ONCE, read)).forEachOrdered(result -> {
-            use.accept(items.get(done.getAndIncrement()), result);
-            if (done.get() == items.size() || reports.tryAcquire()) {
-                progress.accept("%s: %d of %d pieces".formatted(step, done.get(), items.size()));
-            }
         });
     }
 }

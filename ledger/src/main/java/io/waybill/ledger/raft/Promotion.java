@@ -1,0 +1,188 @@
+package io.waybill.ledger.raft;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.waybill.ledger.Command;
+import io.waybill.ledger.Edit;
+import io.waybill.ledger.Gap;
+import io.waybill.ledger.Rows;
+import io.waybill.ledger.raft.archive.Follower;
+import io.waybill.ledger.raft.archive.Restore;
+import io.waybill.ledger.raft.archive.RestoreRequest.Fencing;
+import io.waybill.ledger.store.Backlog.Pending;
+import io.waybill.ledger.store.Backups;
+import io.waybill.ledger.store.Commands;
+import io.waybill.ledger.store.Store;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.SequencedSet;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A restore from a standby's saved state. It catches up with the replica, and gives up the commands that are then still pending.
+ * Their keys are unknown to the new cluster and older than it, and so are refused like any other that a restore has lost.
+ */
+public final class Promotion {
+    private final RaftConfig config;
+    private final Follower.Start start;
+    private final Referee referee;
+    private final Consumer<String> progress;
+    private final Origin origin;
+    private final CompletableFuture<@Nullable String> obstacle;
+
+    /** Says which commands have their files, in terms that the ledger does not know. */
+    public interface Referee {
+        /** As for a {@link io.waybill.ledger.store.Backlog}. */
+        void arrived(Pending command, Rows before);
+
+        /** Has a follower read all that the replica has, and releases each command whose files are there now. */
+        void catchUp(Follower follower);
+
+        /** Rows that the new cluster needs in its own region. */
+        List<Edit.Put> moveIn(Rows rows);
+    }
+
+    /** A command that the replica has past a gap in its archive. It may have been stale. */
+    public record Stranded(Command command, long timeMillis) {}
+
+    /**
+     * What a promotion gives up, if it is done now.
+     *
+     * @param untilMillis the time of the last entry before the replica's end, or before its first gap
+     * @param knownEndMillis a later time until which the cluster is known to have archived
+     * @param successors the clusters that have replaced the one that is followed
+     * @param obstacle why the old cluster cannot be fenced, or null
+     */
+    public record Loss(
+            String cluster,
+            Rows rows,
+            List<Pending> pending,
+            List<Stranded> stranded,
+            long untilMillis,
+            OptionalLong knownEndMillis,
+            List<String> successors,
+            @Nullable String obstacle) {}
+
+    public Promotion(RaftConfig config, Follower.Start start, Referee referee, Consumer<String> progress) {
+        this.config = config;
+        this.start = start;
+        this.referee = referee;
+        this.progress = progress;
+        this.origin = new Origin(config);
+        this.obstacle = origin.obstacleTo(start.cluster());
+    }
+
+    /** What the replica's marks say of the clusters in the other region. */
+    public static Restore.Clusters clustersIn(RaftConfig config) {
+        return new Epochs(config);
+    }
+
+    /** The row which says that files may yet arrive from another region. It lasts until the takeover. */
+    static Edit.Put mark() {
+        return new Edit.Put(Gap.prefix().tag('r').pack(), new byte[0]);
+    }
+
+    /** Shows what would be lost, from a store that it leaves in a directory. It changes nothing else. */
+    public void dryRun(Path scratch, Consumer<Loss> observer) {
+        Backups.restore(
+                scratch.resolve("store"),
+                start::fetch,
+                store -> observer.accept(catchUp(start.resume(store, referee::arrived), store)));
+    }
+
+    /**
+     * @param isOldClusterStopped the operator's word, which is needed if that cluster cannot be fenced
+     * @param consent throws to refuse a loss. It is asked before anything is fenced, and again when the loss is final
+     */
+    public void run(Fencing fencing, boolean isOldClusterStopped, Consumer<Loss> consent) {
+        Founding.restore(
+                config,
+                fencing,
+                (directory, founding) -> Backups.restore(directory, start::fetch, store -> {
+                    Follower follower = start.resume(store, referee::arrived);
+                    List<Edit.Put> edits = new ArrayList<>(List.of(mark()));
+                    SequencedSet<String> old = new LinkedHashSet<>(List.of(start.cluster()));
+                    Loss loss = catchUp(follower, store);
+                    consent.accept(loss);
+                    if (fencing != Fencing.NONE) {
+                        old.addAll(Forebears.in(store.rows()));
+                        old.addAll(loss.successors);
+                        fence(old, founding, store.rows(), isOldClusterStopped);
+                        loss = catchUp(follower, store);
+                        consent.accept(loss);
+                    }
+                    EarlyKeys.Known early = new EarlyKeys.Known();
+                    if (fencing != Fencing.NONE && obstacle.join() == null) {
+                        early = EarlyKeys.allIn(origin.marks());
+                    } else {
+                        edits.add(Origin.owing(old));
+                    }
+                    early.keys.addAll(earlyKeysOf(loss));
+                    edits.addAll(referee.moveIn(store.rows()));
+                    store.amend(early.keys, early.coveredUntil, edits);
+                }));
+    }
+
+    private void fence(SequencedSet<String> old, Founding founding, Rows rows, boolean isOldClusterStopped) {
+        String problem = obstacle.join();
+        checkArgument(
+                problem == null || isOldClusterStopped,
+                "The old cluster cannot be fenced through its region's storage. %s. Once you know that it is stopped, and"
+                        + " will stay so, pass --old-cluster-stopped",
+                problem);
+        if (founding.fencing() == Fencing.IF_STOPPED) {
+            // The old cluster's marks may still be arriving in the replica, so there they show no life.
+            founding.epochs().requireOthersStopped(HexFormat.fromHexDigitsToLong(start.cluster()));
+            if (problem == null) {
+                origin.epochs().requireOthersStopped(founding.cluster());
+            }
+        }
+        config.restoreCheck().accept(rows);
+        if (problem == null) {
+            old.addAll(origin.epochs().withMarks());
+            origin.fence(old, founding.cluster());
+            progress.accept("The old cluster is fenced");
+        }
+        progress.accept("Claiming the replica, which takes %d s".formatted(TakeoverFence.READS_LAST.toSeconds()));
+        founding.claim(rows, List.copyOf(old)); // Its wait outlasts the leases in both regions.
+    }
+
+    private Loss catchUp(Follower follower, Store store) {
+        referee.catchUp(follower);
+        follower.backlog().apply();
+        List<Stranded> stranded = new ArrayList<>();
+        follower.showLater(
+                progress, entry -> stranded.add(new Stranded(Commands.decode(entry.command()), entry.timeMillis())));
+        String problem = obstacle.join();
+        return new Loss(
+                start.cluster(),
+                store.rows(),
+                List.copyOf(follower.backlog().pending()),
+                stranded,
+                follower.backlog().decidedMillis(),
+                follower.knownEndMillis(problem == null ? origin.marks() : config.marks()),
+                (problem == null ? origin.epochs() : new Epochs(config)).successorsOf(start.cluster()),
+                problem);
+    }
+
+    /** Those that may be dated past the new cluster's start. Their notices may not have reached the replica. */
+    private static List<UUID> earlyKeysOf(Loss loss) {
+        return Stream.concat(
+                        loss.pending.stream().map(Pending::command),
+                        loss.stranded.stream().map(Stranded::command))
+                .map(Command::claim)
+                .filter(Objects::nonNull)
+                .map(Command.Claim::key)
+                .filter(key -> EarlyKeys.mintedAt(key) >= loss.untilMillis)
+                .toList();
+    }
+}

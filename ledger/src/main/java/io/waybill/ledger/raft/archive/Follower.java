@@ -1,0 +1,183 @@
+package io.waybill.ledger.raft.archive;
+
+import com.alipay.sofa.jraft.entity.LogId;
+import com.google.common.collect.Iterables;
+import io.waybill.ledger.Rows;
+import io.waybill.ledger.raft.MarkStore;
+import io.waybill.ledger.raft.archive.Piece.Checkpoint;
+import io.waybill.ledger.raft.archive.Piece.Segment;
+import io.waybill.ledger.store.Backlog;
+import io.waybill.ledger.store.Backlog.Pending;
+import io.waybill.ledger.store.Entry;
+import io.waybill.ledger.store.Store;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.Gatherers;
+
+/**
+ * Feeds a {@link Backlog} from a replica of one cluster's archive, whose pieces arrive late and in any order. It changes
+ * nothing in storage. One thread uses it, and any call may block.
+ */
+public final class Follower {
+    /** Amazon promises to replicate within this time. A segment that takes longer may never have been written. */
+    private static final Duration LONGEST_GAP = Duration.ofMinutes(15);
+
+    private final Archive archive;
+    private final Store store;
+    private final Backlog backlog;
+    private volatile LogId last;
+
+    /** Where a follower begins. */
+    public static final class Start {
+        private final Archive archive;
+        private final LogId last;
+        private final Consumer<Path> fetch;
+        private final Consumer<Backlog> load;
+
+        private Start(Archive archive, LogId last, Consumer<Path> fetch, Consumer<Backlog> load) {
+            this.archive = archive;
+            this.last = last;
+            this.fetch = fetch;
+            this.load = load;
+        }
+
+        /** At the newest state that a follower has {@linkplain #save saved} in a directory. */
+        public static Optional<Start> savedIn(Path directory, MarkStore storage) {
+            return SavedState.newestIn(directory)
+                    .map(state -> new Start(
+                            new Archive(storage, state.cluster()), state.last(), state::copyTo, state::loadInto));
+        }
+
+        /** At the newest checkpoint that has arrived whole, of the cluster that nothing has replaced. */
+        public static Start atCheckpoint(MarkStore storage, Restore.Clusters clusters, Consumer<String> progress) {
+            Archive archive = Restore.choose(storage, null, clusters::isReplaced);
+            Checkpoint base = archive.checkpoints().reversed().stream()
+                    .filter(archive::hasAllOf)
+                    .findFirst()
+                    .orElseThrow(() -> new DamagedArchiveException(
+                            "No checkpoint of cluster %s has arrived whole".formatted(archive.cluster())));
+            return new Start(
+                    archive, base.last(), into -> new ArchiveReader(archive, progress).download(base, into), _ -> {});
+        }
+
+        public String cluster() {
+            return archive.cluster();
+        }
+
+        /** Puts a checkpoint's files into an empty directory. */
+        public void fetch(Path directory) {
+            fetch.accept(directory);
+        }
+
+        /** @param store has installed what {@link #fetch} gave */
+        public Follower resume(Store store, BiConsumer<Pending, Rows> onArrival) {
+            Backlog backlog = new Backlog(store, onArrival);
+            load.accept(backlog);
+            return new Follower(archive, store, backlog, last);
+        }
+    }
+
+    private Follower(Archive archive, Store store, Backlog backlog, LogId last) {
+        this.archive = archive;
+        this.store = store;
+        this.backlog = backlog;
+        this.last = last;
+    }
+
+    public String cluster() {
+        return archive.cluster();
+    }
+
+    public Backlog backlog() {
+        return backlog;
+    }
+
+    /** Decides the next few segments, and returns whether the replica had any. */
+    public boolean advance() {
+        List<Segment> listed = nearbySegments();
+        List<Segment> chain = new ArrayList<>();
+        for (Optional<Segment> next = successorOf(last, listed);
+                next.isPresent() && chain.size() < ArchiveReader.READS_AT_ONCE;
+                next = successorOf(chain.getLast().last(), listed)) {
+            chain.add(next.get());
+        }
+        var segments = chain.iterator();
+        chain.stream()
+                .gather(Gatherers.mapConcurrent(ArchiveReader.READS_AT_ONCE, new ArchiveReader(archive, _ -> {})::roundsOf))
+                .forEachOrdered(rounds -> {
+                    rounds.forEach(backlog::decide);
+                    last = segments.next().last();
+                });
+        return !chain.isEmpty();
+    }
+
+    /** Whether it must begin again, because its cluster has a successor, or the archive has gone on without it. */
+    public boolean isOutdated(Restore.Clusters clusters) {
+        return isCutOff()
+                || clusters.successorsOf(cluster()).stream()
+                        .map(successor -> new Archive(archive.storage(), successor))
+                        .anyMatch(successor -> successor.checkpoints().stream().anyMatch(successor::hasAllOf));
+    }
+
+    /** The time of the last piece that the cluster is known to have archived, if that lies past this follower. Any thread may ask. */
+    public OptionalLong knownEndMillis(MarkStore marks) {
+        return Receipts.last(marks, cluster()).map(Receipts.Receipt::piece).stream()
+                .filter(piece -> piece.last().compareTo(last) > 0)
+                .mapToLong(Piece::timeMillis)
+                .max();
+    }
+
+    /** By how much that is past it. Any thread may ask. */
+    public long lagMillis(MarkStore marks) {
+        return Math.max(0, knownEndMillis(marks).orElse(0) - backlog.decidedMillis());
+    }
+
+    /** Shows the commands that the replica has past a gap, each once. Their verdicts are unknown. */
+    public void showLater(Consumer<String> progress, Consumer<Entry> visitor) {
+        List<Segment> later = archive.segmentsFrom(last.getIndex(), last.getIndex()).stream()
+                .filter(it -> it.last().compareTo(last) > 0)
+                .toList();
+        new ArchiveReader(archive, progress).showLater(later, last.getIndex(), visitor);
+    }
+
+    /** Applies what it can, and adds a state to a directory, from which this or another process can start. */
+    public void save(Path saved) {
+        backlog.apply();
+        SavedState.add(saved, cluster(), last, store, backlog);
+    }
+
+    /** The archive goes on from a new checkpoint after a long outage, and after all disks have gone back. */
+    private boolean isCutOff() {
+        Checkpoint newest = Iterables.getLast(archive.checkpoints(), null);
+        if (newest == null
+                || newest.last().compareTo(last) <= 0
+                || successorOf(last, nearbySegments()).isPresent()) {
+            return false;
+        }
+        long index = newest.last().getIndex();
+        long endMillis = archive.segmentsFrom(index, index).stream()
+                .mapToLong(Segment::timeMillis)
+                .reduce(newest.timeMillis(), Math::max);
+        return endMillis - backlog.decidedMillis() > LONGEST_GAP.toMillis() && archive.hasAllOf(newest);
+    }
+
+    /** No segment is longer than a folder, so the next ends in one of two. */
+    private List<Segment> nearbySegments() {
+        long folder = Segment.folderOf(last.getIndex());
+        List<Segment> listed = new ArrayList<>(archive.segmentsIn(folder));
+        listed.addAll(archive.segmentsIn(folder + 1));
+        return listed;
+    }
+
+    private static Optional<Segment> successorOf(LogId last, List<Segment> listed) {
+        return listed.stream()
+                .filter(it -> it.continues(last) && it.last().getIndex() > last.getIndex())
+                .max(Piece.IN_ORDER);
+    }
+}

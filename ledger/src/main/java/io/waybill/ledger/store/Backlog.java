@@ -1,0 +1,210 @@
+package io.waybill.ledger.store;
+
+import com.google.common.io.ByteStreams;
+import io.waybill.ledger.Command;
+import io.waybill.ledger.Rows;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.SequencedSet;
+import java.util.function.BiConsumer;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
+import java.util.zip.CheckedOutputStream;
+
+/**
+ * Applies a log out of order, for a standby. Each command gets the verdict that it had in its cluster. If it applied there, it
+ * is <em>pending</em> here until it has been {@linkplain #release released}, and every pending command that it rests on has been
+ * applied.
+ *
+ * <p>So the store always holds what the log would have made without the pending commands, and giving those up takes no
+ * undoing. A transaction is one command, and stays whole. One thread uses a backlog.
+ */
+public final class Backlog {
+    /** About the heap of a command's bookkeeping, and that of each of its edits and conditions. */
+    private static final int BYTES_PER_PART = 300;
+
+    private static final int WRITE_COMMANDS = 4096;
+
+    private final Replica store;
+    private final BiConsumer<Pending, Rows> onArrival;
+    private final PendingWrites writes;
+    private final SequencedSet<Pending> pending = new LinkedHashSet<>();
+    private final Queue<Pending> ready = new PriorityQueue<>(Comparator.comparingLong(it -> it.serial));
+    private volatile Position decided;
+    private long serials;
+    private long bytes;
+
+    /** A command that applied in its cluster, and is not in the store. */
+    public static final class Pending {
+        private final Command command;
+        private final long timeMillis;
+        private final long serial;
+        private final long bytes;
+        private final List<Pending> dependents = new ArrayList<>(1);
+        private int awaited;
+        private boolean released;
+
+        private Pending(Command command, long timeMillis, long serial, long bytes) {
+            this.command = command;
+            this.timeMillis = timeMillis;
+            this.serial = serial;
+            this.bytes = bytes;
+        }
+
+        public Command command() {
+            return command;
+        }
+
+        /** When its cluster decided it. */
+        public long timeMillis() {
+            return timeMillis;
+        }
+    }
+
+    /** @param onArrival is shown each command that has yet to be released, with the rows that it found in its cluster */
+    public Backlog(Replica store, BiConsumer<Pending, Rows> onArrival) {
+        this.store = store;
+        this.onArrival = onArrival;
+        this.writes = new PendingWrites(store.view());
+        this.decided = Position.of(store.view());
+    }
+
+    /** Passes over the entries that it had before the call. */
+    public void decide(List<Entry> entries) {
+        long known = decided.index();
+        for (Entry entry : entries) {
+            if (entry.index() > known) {
+                decided = decided.after(entry);
+                Command command = entry.decode();
+                if (entry.command().hasRemaining() && Replica.refusalOf(command, writes, decided) == null) {
+                    add(command, decided.timeMillis(), Commands.inflatedBytes(entry.command()), false);
+                }
+            }
+        }
+    }
+
+    public void release(Pending command) {
+        if (!command.released) {
+            command.released = true;
+            offer(command);
+        }
+    }
+
+    /** Stores every command that has nothing left to wait for, and how far the log has been decided. */
+    public void apply() {
+        do {
+            List<Pending> some = new ArrayList<>();
+            while (!ready.isEmpty() && some.size() < WRITE_COMMANDS) {
+                Pending next = ready.remove();
+                some.add(next);
+                for (Pending dependent : next.dependents) {
+                    dependent.awaited--;
+                    offer(dependent);
+                }
+                next.dependents.clear();
+            }
+            store.applyDecided(some, decided);
+            for (Pending applied : some) {
+                writes.remove(applied);
+                pending.remove(applied);
+                bytes -= applied.bytes;
+            }
+        } while (!ready.isEmpty());
+    }
+
+    /** The cluster's own rows at the last entry that was decided. Its notes are only those of the store. */
+    public Rows decidedRows() {
+        return Replica.rowsOf(writes, decided.timeMillis());
+    }
+
+    /** Any thread may ask. */
+    public long decidedMillis() {
+        return decided.timeMillis();
+    }
+
+    /** In the log's order. */
+    public Collection<Pending> pending() {
+        return Collections.unmodifiableCollection(pending);
+    }
+
+    /** About the heap that the pending commands take. */
+    public long bytes() {
+        return bytes;
+    }
+
+    /** Writes the pending commands to a file. It goes with a checkpoint that was taken since the last {@link #apply}. */
+    public void save(Path file) {
+        Disk.run(file, () -> {
+            CRC32C checksum = new CRC32C();
+            try (var out = new DataOutputStream(
+                    new CheckedOutputStream(new BufferedOutputStream(Files.newOutputStream(file)), checksum))) {
+                out.writeInt(pending.size());
+                for (Pending each : pending) {
+                    byte[] command = Commands.encode(each.command);
+                    out.writeLong(each.timeMillis);
+                    out.writeBoolean(each.released);
+                    out.writeInt(command.length);
+                    out.write(command);
+                }
+                out.writeLong(checksum.getValue());
+            }
+            Disk.sync(file);
+        });
+    }
+
+    /** Takes up what {@link #save} wrote, before anything is decided. */
+    public void load(Path file) {
+        Disk.run(file, () -> {
+            try (var in = new CheckedInputStream(new BufferedInputStream(Files.newInputStream(file)), new CRC32C())) {
+                ByteStreams.exhaust(ByteStreams.limit(in, Math.max(0, Files.size(file) - Long.BYTES)));
+                if (in.getChecksum().getValue() != new DataInputStream(in).readLong()) {
+                    throw Disk.damaged(file, "its checksum is wrong");
+                }
+            }
+            try (var in = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
+                for (int left = in.readInt(); left > 0; left--) {
+                    long timeMillis = in.readLong();
+                    boolean released = in.readBoolean();
+                    ByteBuffer command = ByteBuffer.wrap(in.readNBytes(in.readInt()));
+                    add(Commands.decode(command), timeMillis, Commands.inflatedBytes(command), released);
+                }
+            }
+        });
+    }
+
+    private void add(Command command, long timeMillis, long length, boolean released) {
+        int parts = 1 + command.conditions().size() + command.edits().size();
+        Pending added = new Pending(command, timeMillis, serials++, length + (long) BYTES_PER_PART * parts);
+        added.released = released;
+        for (Pending earlier : writes.beneath(command)) {
+            earlier.dependents.add(added);
+            added.awaited++;
+        }
+        offer(added);
+        if (!released) {
+            onArrival.accept(added, decidedRows());
+        }
+        writes.add(added);
+        pending.add(added);
+        bytes += added.bytes;
+    }
+
+    private void offer(Pending command) {
+        if (command.released && command.awaited == 0) {
+            ready.add(command);
+        }
+    }
+}

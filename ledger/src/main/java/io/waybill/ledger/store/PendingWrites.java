@@ -1,0 +1,192 @@
+package io.waybill.ledger.store;
+
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeMap;
+import com.google.common.collect.TreeRangeMap;
+import io.waybill.ledger.Command;
+import io.waybill.ledger.Condition;
+import io.waybill.ledger.Edit;
+import io.waybill.ledger.KeyTag;
+import io.waybill.ledger.Unpacker;
+import io.waybill.ledger.store.Backlog.Pending;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the pending commands of a {@link Backlog} write, as a view over its store, and which of them wrote each thing last.
+ *
+ * <p>A command rests on those that wrote what it requires or writes. It also rests on those that wrote any row or note of a
+ * table that it touches, since a table's head stands for its other rows in conditions.
+ */
+final class PendingWrites implements View {
+    private final View stored;
+    private final RangeMap<Key, Write> rows = TreeRangeMap.create();
+    private final Map<ByteBuffer, Pending> claims = new HashMap<>();
+
+    /** By {@link #subjectOf subject}. */
+    private final Map<Object, Pending> lastWriters = new HashMap<>();
+
+    /** @param value null for rows that are deleted */
+    private record Write(Pending writer, byte @Nullable [] value) {}
+
+    private record Key(byte[] bytes) implements Comparable<Key> {
+        @Override
+        public int compareTo(Key other) {
+            return Arrays.compareUnsigned(bytes, other.bytes);
+        }
+    }
+
+    PendingWrites(View stored) {
+        this.stored = stored;
+    }
+
+    /** The pending commands that must be applied before a new one. Those that they rest on may be left out. */
+    Set<Pending> beneath(Command command) {
+        Set<Pending> earlier = new HashSet<>();
+        for (Condition condition : command.conditions()) {
+            addWriters(rangeOf(condition), earlier);
+        }
+        for (Edit edit : command.edits()) {
+            Range<Key> range = rangeOf(edit);
+            if (range != null) {
+                addWriters(range, earlier);
+            } else {
+                earlier.add(lastWriters.get(subjectOf(edit)));
+            }
+        }
+        earlier.remove(null);
+        return earlier;
+    }
+
+    void add(Pending pending) {
+        Command command = pending.command();
+        for (Edit edit : command.edits()) {
+            Range<Key> range = rangeOf(edit);
+            if (range != null) {
+                rows.put(range, new Write(pending, edit instanceof Edit.Put put ? put.value() : null));
+            }
+            Object subject = subjectOf(edit);
+            if (subject != null) {
+                lastWriters.put(subject, pending);
+            }
+        }
+        if (command.claim() != null) {
+            claims.put(ByteBuffer.wrap(KeyRecords.pack(command.claim().key())), pending);
+        }
+    }
+
+    /** Call it once the store has the command. */
+    void remove(Pending applied) {
+        Command command = applied.command();
+        for (Edit edit : command.edits()) {
+            Range<Key> range = rangeOf(edit);
+            if (range != null) {
+                List<Range<Key>> own = rows.subRangeMap(range).asMapOfRanges().entrySet().stream()
+                        .filter(part -> part.getValue().writer.equals(applied))
+                        .map(Map.Entry::getKey)
+                        .toList();
+                own.forEach(rows::remove);
+            }
+            lastWriters.remove(subjectOf(edit), applied);
+        }
+        if (command.claim() != null) {
+            claims.remove(ByteBuffer.wrap(KeyRecords.pack(command.claim().key())));
+        }
+    }
+
+    @Override
+    public byte @Nullable [] get(Space space, byte[] key) {
+        if (space == Space.ROWS) {
+            Write write = rows.get(new Key(key));
+            return write == null ? stored.get(space, key) : write.value;
+        }
+        Pending decider = space == Space.KEYS ? claims.get(ByteBuffer.wrap(key)) : null;
+        Command.Claim claim = decider == null ? null : decider.command().claim();
+        return decider == null || claim == null
+                ? stored.get(space, key)
+                : KeyRecords.pack(claim, decider.timeMillis());
+    }
+
+    @Override
+    public void scan(Space space, byte[] from, byte @Nullable [] to, BiPredicate<byte[], byte[]> visitor) {
+        byte[] next = from;
+        if (space == Space.ROWS) {
+            Range<Key> range = to == null ? Range.atLeast(new Key(from)) : range(from, to);
+            for (var part : rows.subRangeMap(range).asMapOfRanges().entrySet()) {
+                byte[] start = part.getKey().lowerEndpoint().bytes;
+                byte[] value = part.getValue().value;
+                if (!scanStored(space, next, start, visitor) || (value != null && !visitor.test(start, value))) {
+                    return;
+                }
+                next = part.getKey().upperEndpoint().bytes;
+            }
+        }
+        var _ = scanStored(space, next, to, visitor);
+    }
+
+    /** Returns whether the visitor wants more. */
+    private boolean scanStored(Space space, byte[] from, byte @Nullable [] to, BiPredicate<byte[], byte[]> visitor) {
+        boolean[] wantsMore = {true};
+        if (to == null || Arrays.compareUnsigned(from, to) < 0) {
+            stored.scan(space, from, to, (key, value) -> wantsMore[0] = visitor.test(key, value));
+        }
+        return wantsMore[0];
+    }
+
+    private void addWriters(Range<Key> range, Set<Pending> writers) {
+        Long table = tableOf(range.lowerEndpoint().bytes);
+        if (table != null) { // No range reaches from one table's rows into another's.
+            writers.add(lastWriters.get(table));
+        } else {
+            rows.subRangeMap(range).asMapOfRanges().values().forEach(write -> writers.add(write.writer));
+        }
+    }
+
+    /** A table's id for all of its rows and notes, the key of any other note, and otherwise null. */
+    private static @Nullable Object subjectOf(Edit edit) {
+        if (edit instanceof Edit.Note note) {
+            Long table = tableOf(note.key());
+            return table != null ? table : ByteBuffer.wrap(note.key());
+        }
+        Range<Key> range = rangeOf(edit);
+        return range == null ? null : tableOf(range.lowerEndpoint().bytes);
+    }
+
+    private static @Nullable Long tableOf(byte[] key) {
+        return key.length > 1 && key[0] == KeyTag.TABLE.value()
+                ? Long.valueOf(new Unpacker(ByteBuffer.wrap(key, 1, key.length - 1)).number())
+                : null;
+    }
+
+    private static Range<Key> rangeOf(Condition condition) {
+        return switch (condition) {
+            case Condition.StartsWith row -> only(row.key());
+            case Condition.Absent row -> only(row.key());
+            case Condition.Empty(byte[] from, byte[] to) -> range(from, to);
+        };
+    }
+
+    private static @Nullable Range<Key> rangeOf(Edit edit) {
+        return switch (edit) {
+            case Edit.Put row -> only(row.key());
+            case Edit.Delete row -> only(row.key());
+            case Edit.DeleteRange(byte[] from, byte[] to) -> range(from, to);
+            case Edit.Note _, Edit.Append _ -> null;
+        };
+    }
+
+    private static Range<Key> only(byte[] key) {
+        return range(key, Arrays.copyOf(key, key.length + 1));
+    }
+
+    private static Range<Key> range(byte[] from, byte[] to) {
+        return Range.closedOpen(new Key(from), new Key(Arrays.compareUnsigned(from, to) < 0 ? to : from));
+    }
+}

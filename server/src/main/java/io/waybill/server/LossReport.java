@@ -1,0 +1,74 @@
+package io.waybill.server;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.waybill.catalog.events.Announcement;
+import io.waybill.catalog.warehouses.WarehouseRow;
+import io.waybill.catalog.warehouses.WarehouseRows;
+import io.waybill.ledger.Command;
+import io.waybill.ledger.Edit;
+import io.waybill.ledger.KeyTag;
+import io.waybill.ledger.Rows;
+import io.waybill.ledger.raft.Promotion;
+import io.waybill.ledger.store.Backlog.Pending;
+import java.util.function.Supplier;
+import org.apache.iceberg.util.JsonUtil;
+
+/** Names each change that a promotion gives up, as {@code waybill events} would show it, and says why. */
+public record LossReport(ObjectNode json) {
+    static LossReport of(Promotion.Loss loss, Arrivals arrivals) {
+        ObjectNode json = JsonUtil.mapper()
+                .createObjectNode()
+                .put("cluster", loss.cluster())
+                .put("archive-until-at-ms", loss.untilMillis())
+                .put("cannot-fence", loss.obstacle());
+        loss.knownEndMillis().ifPresent(end -> json.put("archive-lacks-until-at-ms", end));
+        loss.successors().forEach(json.putArray("replaced-by")::add);
+        ArrayNode changes = json.putArray("given-up");
+        for (Pending pending : loss.pending()) {
+            Arrivals.Watch watch = arrivals.watchOf(pending);
+            String why = watch == null ? "rests on an earlier one" : "lacks " + watch.lack;
+            add(pending.command(), pending.timeMillis(), why, loss.rows(), changes);
+        }
+        for (Promotion.Stranded stranded : loss.stranded()) {
+            String why = "lies past a gap in the archive, and may not have landed";
+            add(stranded.command(), stranded.timeMillis(), why, loss.rows(), changes);
+        }
+        return new LossReport(json);
+    }
+
+    /** Whether any change is known to be lost. */
+    public boolean needsConsent() {
+        return !json.path("given-up").isEmpty()
+                || json.has("archive-lacks-until-at-ms")
+                || !json.path("replaced-by").isEmpty();
+    }
+
+    /** Refusals and the catalog's own bookkeeping change nothing that a client has seen, and are left out. */
+    private static void add(Command command, long timeMillis, String why, Rows rows, ArrayNode changes) {
+        Supplier<ObjectNode> change =
+                () -> changes.addObject().put("decided-at-ms", timeMillis).put("why", why);
+        Announcement.in(command)
+                .ifPresentOrElse(
+                        events -> events.describe(() -> change.get().put("warehouse", nameOf(events, rows))), () -> {
+                            if (writes(command, KeyTag.WAREHOUSE)) {
+                                change.get().put("operation", "change-warehouse");
+                            } else if (writes(command, KeyTag.ACCESS)) {
+                                change.get().put("operation", "change-access");
+                            }
+                        });
+    }
+
+    private static String nameOf(Announcement events, Rows rows) {
+        WarehouseRow row = WarehouseRows.find(rows, events.warehouse());
+        return row != null
+                ? row.name()
+                : events.warehouse().isFirst()
+                        ? WarehouseRow.FIRST
+                        : events.warehouse().prefix();
+    }
+
+    private static boolean writes(Command command, KeyTag tag) {
+        return command.edits().stream().anyMatch(edit -> edit instanceof Edit.Put put && put.key()[0] == tag.value());
+    }
+}

@@ -1,0 +1,120 @@
+package io.waybill.server;
+
+import com.google.common.base.Suppliers;
+import io.waybill.catalog.keys.Transaction;
+import io.waybill.catalog.warehouses.WarehouseRow;
+import io.waybill.catalog.warehouses.WarehouseRows;
+import io.waybill.ledger.Edit;
+import io.waybill.ledger.Rows;
+import io.waybill.server.warehouses.Secrets;
+import io.waybill.storage.Storage;
+import io.waybill.tables.files.Locations;
+import io.waybill.tables.files.Parallel;
+import io.waybill.tables.files.Warehouse;
+import io.waybill.tables.memory.SharedCaches;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.apache.iceberg.io.FileIO;
+
+/** Every warehouse's storage as a standby's region has it. One thread calls it, and any may open what it returns. */
+final class Replicas implements AutoCloseable {
+    /** Followed by a warehouse's name, a dot, and one of its settings that differs in this region. */
+    static final String SETTINGS = "standby.warehouse.";
+
+    private final NodeConfig node;
+    private final Secrets secrets;
+    private final SharedCaches caches = new SharedCaches();
+    private final Queue<FileIO> opened = new ConcurrentLinkedQueue<>();
+    private final Replica first;
+    private final TreeMap<String, Replica> byLocation = new TreeMap<>();
+    private Map<WarehouseRow, Replica> byRow = Map.of();
+    private long version = -1;
+
+    /** @param storage is opened when it is first needed, and throws if the settings are wrong */
+    record Replica(String name, Supplier<Warehouse> storage) {}
+
+    Replicas(NodeConfig node) {
+        this.node = node;
+        this.secrets = new Secrets(node.list(Option.SECRETS_KEYS));
+        this.first = new Replica(WarehouseRow.FIRST, Suppliers.memoize(() -> open(node)));
+    }
+
+    /** The first warehouse passes over a file that lies in none. */
+    Replica of(String file, Rows rows) {
+        refresh(rows);
+        Map.Entry<String, Replica> nearest = byLocation.floorEntry(Locations.canonical(file));
+        return nearest != null && Locations.canonical(file).startsWith(nearest.getKey()) ? nearest.getValue() : first;
+    }
+
+    List<String> names(Rows rows) {
+        refresh(rows);
+        return Stream.concat(Stream.of(first), byLocation.values().stream())
+                .map(Replica::name)
+                .distinct()
+                .toList();
+    }
+
+    /** Makes this region's settings the warehouses' own. */
+    List<Edit.Put> moveIn(Rows rows) {
+        Transaction transaction = new Transaction(rows);
+        WarehouseRows.begin(transaction);
+        for (WarehouseRow row : WarehouseRows.all(rows)) {
+            if (!row.isDropped() && !settingsOf(row).isEmpty()) {
+                Map<String, String> settings = new HashMap<>(row.settings());
+                settings.putAll(secrets.stored(settingsOf(row)));
+                WarehouseRows.put(transaction, row.with(settings));
+            }
+        }
+        return transaction.command(null).edits().stream()
+                .map(Edit.Put.class::cast)
+                .toList();
+    }
+
+    @Override
+    public void close() {
+        opened.forEach(FileIO::close);
+    }
+
+    private void refresh(Rows rows) {
+        if (WarehouseRows.version(rows) != version) {
+            version = WarehouseRows.version(rows);
+            Map<WarehouseRow, Replica> now = new LinkedHashMap<>();
+            for (WarehouseRow row : WarehouseRows.all(rows)) {
+                if (!row.isDropped()) {
+                    now.put(row, byRow.getOrDefault(row, new Replica(row.name(), Suppliers.memoize(() -> open(row)))));
+                }
+            }
+            byRow = now;
+            byLocation.clear();
+            now.forEach((row, replica) -> byLocation.put(row.location() + "/", replica));
+        }
+    }
+
+    private Map<String, String> settingsOf(WarehouseRow row) {
+        return node.withPrefix(SETTINGS + row.name() + ".");
+    }
+
+    private Warehouse open(WarehouseRow row) {
+        Map<String, String> stored = new HashMap<>(row.settings());
+        stored.keySet().removeAll(settingsOf(row).keySet());
+        Map<String, String> settings = new HashMap<>(secrets.inTheClear(stored));
+        settings.putAll(settingsOf(row));
+        return open(WarehouseSettings.apply(node, true, row.location(), settings));
+    }
+
+    private Warehouse open(NodeConfig config) {
+        List<String> roots = config.catalog().warehouses();
+        FileIO io = Storage.open(roots, config.storage());
+        opened.add(io);
+        boolean checksDataFiles = config.flag(Option.CHECK_DATA_FILES);
+        return new Warehouse(
+                io, roots, List.of(), checksDataFiles, new Parallel(Thread::startVirtualThread), () -> false, caches);
+    }
+}
