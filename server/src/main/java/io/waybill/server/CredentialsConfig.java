@@ -55,7 +55,8 @@ final class CredentialsConfig {
                 config.duration(Option.CREDENTIALS_LIFETIME),
                 byNamespace(Option.CREDENTIALS_ROLE),
                 byNamespace(Option.CREDENTIALS_KMS_KEY),
-                config.storage().get("s3.sse.key"));
+                config.storage().get("s3.sse.key"),
+                config.buckets());
         stsEndpoint = config.text(Option.STS_ENDPOINT).isEmpty()
                 ? config.storage().get("s3.endpoint")
                 : config.text(Option.STS_ENDPOINT);

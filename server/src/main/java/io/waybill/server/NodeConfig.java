@@ -1,5 +1,6 @@
 package io.waybill.server;
 
+import io.waybill.storage.s3.MappedBuckets;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.CharMatcher;
@@ -203,7 +204,31 @@ public final class NodeConfig {
 
     /** The properties that {@code /v1/config} hands to clients. */
     Map<String, String> client() {
-        return withPrefix(CLIENT);
+        Map<String, String> properties = new HashMap<>();
+        buckets().standIns().forEach((named, standIn) -> properties.put(MappedBuckets.PREFIX + named, standIn));
+        properties.putAll(withPrefix(CLIENT));
+        return properties;
+    }
+
+    /** A file with two names would look like two, and one table's purge could then delete another's. */
+    MappedBuckets buckets() {
+        MappedBuckets buckets;
+        try {
+            buckets = MappedBuckets.of(storage());
+        } catch (IllegalArgumentException e) {
+            throw new ConfigException("The setting storage." + e.getMessage());
+        }
+        for (String one : list(Option.WAREHOUSE)) {
+            for (String other : list(Option.WAREHOUSE)) {
+                if (!WarehouseSites.overlap(one, other)
+                        && WarehouseSites.overlap(buckets.locate(one), buckets.locate(other))) {
+                    throw new ConfigException(
+                            "In the setting 'warehouse', %s and %s overlap, since one bucket stands in for the other"
+                                    .formatted(one, other));
+                }
+            }
+        }
+        return buckets;
     }
 
     Map<String, String> withPrefix(String prefix) {

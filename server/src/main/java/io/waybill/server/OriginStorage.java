@@ -17,7 +17,10 @@ record OriginStorage(@Nullable FileIO storage, List<String> warehouses) implemen
     static final String SETTINGS = "standby.origin.";
 
     static OriginStorage of(NodeConfig config) {
-        List<String> warehouses = config.catalog().warehouses();
+        // Beside mapped locations, any other was added in this region.
+        List<String> all = config.catalog().warehouses();
+        List<String> mapped = all.stream().filter(config.buckets()::moves).toList();
+        List<String> warehouses = mapped.isEmpty() ? all : mapped;
         Map<String, String> properties = config.withPrefix(SETTINGS);
         try {
             return new OriginStorage(properties.isEmpty() ? null : Storage.open(warehouses, properties), warehouses);

@@ -1,5 +1,7 @@
 package io.waybill.server;
 
+import io.waybill.server.credentials.Signing;
+import io.waybill.server.api.MappedTables;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.waybill.catalog.Catalog;
@@ -58,7 +60,10 @@ record WarehouseOpener(
             builtIn.watchRequests(metrics.costs()::askedStorage);
         }
         HealthScan health = new HealthScan(own, config.catalog().warehouses(), scanners, giveWay);
-        return new OpenWarehouse(id, catalog, health, new Front(id, config.client(), delegation), storage);
+        MappedTables mapped = config.buckets().standIns().isEmpty()
+                ? null
+                : new MappedTables(own, config.buckets(), mechanism instanceof Signing);
+        return new OpenWarehouse(id, catalog, health, new Front(id, config.client(), delegation, mapped), storage);
     }
 
     /** One after the first. */

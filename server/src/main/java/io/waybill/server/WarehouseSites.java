@@ -1,5 +1,6 @@
 package io.waybill.server;
 
+import io.waybill.storage.s3.MappedBuckets;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.CharMatcher;
@@ -75,6 +76,12 @@ public record WarehouseSites(NodeConfig node, boolean authenticates) {
         return a.startsWith(b) || b.startsWith(a);
     }
 
+    /** The same where the files really are, which may be in buckets that stand in for those that are named. */
+    public boolean overlapInStorage(String one, String other) {
+        MappedBuckets buckets = node.buckets();
+        return overlap(buckets.locate(one), buckets.locate(other));
+    }
+
     private static String identity(String location) {
         return CharMatcher.is('/').trimTrailingFrom(FileNames.identity(location)) + "/";
     }
@@ -113,7 +120,7 @@ public record WarehouseSites(NodeConfig node, boolean authenticates) {
                         node.list(Option.ARCHIVE_LOCATION).stream(),
                         directories.map(it -> it.toAbsolutePath().normalize().toString()))
                 .forEach(own -> checkArgument(
-                        !overlap(withoutLinks(own), location),
+                        !overlapInStorage(withoutLinks(own), location),
                         "%s overlaps %s, which the nodes' settings name",
                         location,
                         own));

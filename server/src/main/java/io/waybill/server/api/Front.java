@@ -12,11 +12,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param clientProperties the defaults of {@code /v1/config}
  * @param delegation null if engines bring their own keys to storage
+ * @param mapped null unless some bucket has a stand-in
  */
 public record Front(
         WarehouseId id,
         Map<String, String> clientProperties,
-        @Nullable Delegation delegation) {
+        @Nullable Delegation delegation,
+        @Nullable MappedTables mapped) {
     /** Finds them. */
     public interface Finder {
         /** It does not block. The result is null if the cluster has no such warehouse. */

@@ -1,5 +1,6 @@
 package io.waybill.server.api;
 
+import io.waybill.server.http.Threads;
 import static com.google.common.base.Strings.emptyToNull;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -178,8 +179,25 @@ public final class IcebergApi {
                 access,
                 call -> spareKey(operation, call).thenCompose(key -> {
                     Request request = request(operation, call, key);
-                    return Delegation.isAskedFor(call, operation) ? withAccess(call, request) : catalog.handle(request);
+                    CompletableFuture<Reply> reply = Delegation.isAskedFor(call, operation) ? withAccess(call, request) : catalog.handle(request);
+                    return operation == Operation.LOAD_TABLE && MappedTables.mayLoseItsWay(call)
+                            ? unlessMapped(call, request, reply)
+                            : reply;
                 }));
+    }
+
+    /** Only a caller that may load the table hears where it is. */
+    private CompletableFuture<Reply> unlessMapped(Call call, Request request, CompletableFuture<Reply> load) {
+        return fronts.of(call.warehouse()).thenCompose(front -> {
+            MappedTables mapped = front == null ? null : front.mapped();
+            return mapped == null
+                    ? load
+                    : load.thenApplyAsync(
+                            reply -> reply.status() >= 400
+                                    ? reply
+                                    : mapped.screen(call, request.table(), reply),
+                            Threads.VIRTUAL);
+        });
     }
 
     private CompletableFuture<Reply> withAccess(Call call, Request request) {

@@ -1,5 +1,7 @@
 package io.waybill.server.credentials;
 
+import com.google.common.collect.Lists;
+import io.waybill.storage.s3.MappedBuckets;
 import static java.util.stream.Collectors.joining;
 
 import io.waybill.catalog.Principal;
@@ -44,6 +46,15 @@ record Permit(
 
     Permit readOnly() {
         return new Permit(principal, Privilege.READ, table, uuid, directories, staged);
+    }
+
+    /** With its directories where they really are, which is how storage knows them. */
+    Permit inStorage(MappedBuckets buckets) {
+        TableDirectories real = new TableDirectories(
+                Lists.transform(directories.own(), buckets::locate),
+                Lists.transform(directories.former(), buckets::locate),
+                directories.managed());
+        return buckets.standIns().isEmpty() ? this : new Permit(principal, privilege, table, uuid, real, staged);
     }
 
     /** The directories below which an action is allowed. */

@@ -1,5 +1,6 @@
 package io.waybill.server.credentials;
 
+import io.waybill.storage.s3.MappedBuckets;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -55,6 +56,23 @@ record StorageRequest(
 
     String bucket() {
         return location.substring("s3://".length(), location.indexOf('/', "s3://".length()));
+    }
+
+    /** The same request to the bucket that stands in for its own. Clients send a request where the signer says. */
+    StorageRequest sentTo(MappedBuckets buckets) {
+        String named = bucket();
+        String real = buckets.standInFor(named);
+        if (real.equals(named)) {
+            return this;
+        }
+        boolean isInHost = location.equals("s3://" + named + path);
+        return new StorageRequest(
+                method,
+                isInHost ? URI.create(origin.getScheme() + "://" + real + origin.getAuthority().substring(named.length())) : origin,
+                isInHost ? path : "/" + real + path.substring(1 + named.length()),
+                buckets.locate(location),
+                parameters,
+                headers);
     }
 
     boolean isOnBucket() {

@@ -1,5 +1,6 @@
 package io.waybill.server.credentials;
 
+import io.waybill.storage.s3.MappedBuckets;
 import io.waybill.protocol.WarehouseId;
 import java.time.Duration;
 import java.util.List;
@@ -17,7 +18,8 @@ public record Terms(
         Duration lifetime,
         NamespaceSetting roles,
         NamespaceSetting kmsKeys,
-        @Nullable String nodesKey) {
+        @Nullable String nodesKey,
+        MappedBuckets buckets) {
     /** The KMS keys under which the files of a namespace's tables may be encrypted. */
     List<String> usableKeys(Namespace namespace) {
         return Stream.concat(kmsKeys.along(namespace).stream(), Stream.ofNullable(nodesKey))

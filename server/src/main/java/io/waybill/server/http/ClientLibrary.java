@@ -10,9 +10,9 @@ import org.jspecify.annotations.Nullable;
  * {@code X-Client-Version}, and the specification now asks for the last product of {@code User-Agent}.
  */
 public final class ClientLibrary {
-    static final String JAVA = "Apache Iceberg";
+    public static final String JAVA = "Apache Iceberg";
 
-    private static final String PYTHON = "PyIceberg/";
+    public static final String PYTHON = "PyIceberg/";
     private static final Pattern LAST_PRODUCT =
             Pattern.compile("(?:[^\\s(]++ ){0,8}(pyiceberg|iceberg-[a-z]++)/([^\\s(]++)(?: \\(.*)?");
 

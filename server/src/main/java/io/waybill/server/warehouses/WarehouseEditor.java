@@ -184,7 +184,7 @@ public record WarehouseEditor(
         checkArgument(all.size() < MAX_WAREHOUSES, "A cluster has %s warehouses at most", MAX_WAREHOUSES);
         for (WarehouseRow other : all) {
             checkArgument(
-                    !WarehouseSites.overlap(other.location(), location)
+                    !sites.overlapInStorage(other.location(), location)
                             || !WarehouseRows.holdsItsLocation(ledger.rows(), other),
                     "%s overlaps %s, the location of the warehouse '%s'%s",
                     location,

@@ -1,5 +1,6 @@
 package io.waybill.server.credentials;
 
+import io.waybill.storage.s3.MappedBuckets;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -80,7 +81,8 @@ class VendingTest {
                         Duration.ofHours(1),
                         new NamespaceSetting(Map.of(List.of(), ROLE, List.of("pay"), OWN_ROLE)),
                         new NamespaceSetting(Map.of(List.of("pay"), KMS_KEY)),
-                        null),
+                        null,
+                        MappedBuckets.NONE),
                 new SharedCaches(),
                 now::get);
     }

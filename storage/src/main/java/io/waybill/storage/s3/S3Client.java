@@ -97,10 +97,9 @@ final class S3Client implements AutoCloseable {
      * files, so that no deletion is still on its way.
      */
     boolean deleteAll(List<S3Location> files) throws IOException {
-        S3Request request = S3Request.of(
+        S3Request request = request(
                 HttpMethod.POST,
                 shardOf(files.getFirst()),
-                settings.pathStyle(),
                 files.getFirst().withKey(""),
                 Map.of("delete", ""),
                 Map.of("content-type", "application/xml"),
@@ -129,7 +128,7 @@ final class S3Client implements AutoCloseable {
         }
         S3Location bucket = prefix.withKey("");
         S3Request request =
-                S3Request.of(HttpMethod.GET, endpoint, settings.pathStyle(), bucket, parameters, Map.of(), List.of());
+                request(HttpMethod.GET, endpoint, bucket, parameters, Map.of(), List.of());
         return ListPage.parse(await(send(request, false)).body(), bucket);
     }
 
@@ -197,7 +196,18 @@ final class S3Client implements AutoCloseable {
             Map<String, String> parameters,
             Map<String, String> headers,
             List<byte[]> body) {
-        return S3Request.of(method, shardOf(file), settings.pathStyle(), file, parameters, headers, body);
+        return request(method, shardOf(file), file, parameters, headers, body);
+    }
+
+    private S3Request request(
+            HttpMethod method,
+            URI endpoint,
+            S3Location file,
+            Map<String, String> parameters,
+            Map<String, String> headers,
+            List<byte[]> body) {
+        String bucket = settings.buckets().standInFor(file.bucket());
+        return S3Request.of(method, endpoint, settings.pathStyle(), file, bucket, parameters, headers, body);
     }
 
     private CompletableFuture<Response> send(S3Request request, boolean mayHedge) {

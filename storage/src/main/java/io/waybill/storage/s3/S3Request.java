@@ -58,12 +58,25 @@ record S3Request(
             Map<String, String> parameters,
             Map<String, String> headers,
             List<byte[]> body) {
+        return of(method, endpoint, pathStyle, location, location.bucket(), parameters, headers, body);
+    }
+
+    /** @param bucket the one that is asked, which may {@linkplain MappedBuckets stand in} for the location's */
+    static S3Request of(
+            HttpMethod method,
+            URI endpoint,
+            boolean pathStyle,
+            S3Location location,
+            String bucket,
+            Map<String, String> parameters,
+            Map<String, String> headers,
+            List<byte[]> body) {
         // As in the AWS SDK: an address has no subdomains, and a dotted name would not match the certificate.
         boolean inPath = pathStyle
                 || InetAddresses.isUriInetAddress(endpoint.getHost())
-                || !SUBDOMAIN.matcher(location.bucket()).matches();
-        String prefix = inPath ? "" : location.bucket() + ".";
-        String path = (inPath ? "/" + location.bucket() : "") + "/" + PATH.escape(location.key());
+                || !SUBDOMAIN.matcher(bucket).matches();
+        String prefix = inPath ? "" : bucket + ".";
+        String path = (inPath ? "/" + bucket : "") + "/" + PATH.escape(location.key());
         String query = queryOf(parameters);
         SortedMap<String, String> all = new TreeMap<>(headers);
         all.put("host", prefix + endpoint.getRawAuthority());

@@ -26,6 +26,7 @@ import software.amazon.awssdk.regions.providers.DefaultAwsRegionProviderChain;
 record S3Settings(
         List<URI> endpoints,
         boolean pathStyle,
+        MappedBuckets buckets,
         String region,
         AwsCredentialsProvider credentials,
         Map<String, String> writeHeaders,
@@ -73,6 +74,7 @@ record S3Settings(
         return new S3Settings(
                 endpoints(properties, region),
                 flag(properties, "s3.path-style-access", false),
+                MappedBuckets.of(properties),
                 region,
                 credentials(properties),
                 writeHeaders(properties),
@@ -96,7 +98,7 @@ record S3Settings(
     /** Ignoring a property could write files unencrypted, or as the wrong principal. */
     private static void refuseUnknown(Set<String> names) {
         for (String name : names) {
-            if ((name.startsWith("s3.") || name.startsWith("client.")) && !KNOWN.contains(name)) {
+            if ((name.startsWith("s3.") || name.startsWith("client.")) && !KNOWN.contains(name) && !name.startsWith(MappedBuckets.PREFIX)) {
                 throw unsupported("%s (it knows %s)".formatted(name, new TreeSet<>(KNOWN)));
             }
         }
