@@ -1,5 +1,7 @@
 package io.waybill.harness.faults;
 
+import io.waybill.harness.faults.region.CopyCommand;
+import io.waybill.harness.faults.region.RegionCommand;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.io.MoreFiles;
@@ -27,7 +29,7 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "faults",
-        subcommands = {FailoverCommand.class, DisasterCommand.class},
+        subcommands = {FailoverCommand.class, DisasterCommand.class, RegionCommand.class, CopyCommand.class},
         showDefaultValues = true,
         description = "Break a cluster under load, and check every promise.")
 public final class FaultsCommand implements Callable<Integer> {
