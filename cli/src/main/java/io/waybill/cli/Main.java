@@ -1,6 +1,5 @@
 package io.waybill.cli;
 
-import io.waybill.cli.admin.StandbyCommands;
 import io.waybill.cli.admin.BackupCommands;
 import io.waybill.cli.admin.ClusterCommands;
 import io.waybill.cli.admin.CutOverCommand;
@@ -13,6 +12,7 @@ import io.waybill.cli.admin.MemberCommands;
 import io.waybill.cli.admin.PrincipalCommands;
 import io.waybill.cli.admin.PropertiesCommand;
 import io.waybill.cli.admin.SlowCommand;
+import io.waybill.cli.admin.StandbyCommands;
 import io.waybill.cli.admin.TableCommands;
 import io.waybill.cli.admin.UpkeepCommands;
 import io.waybill.cli.admin.WarehouseCommands;
@@ -51,10 +51,9 @@ import picocli.CommandLine.ScopeType;
             GroupCommands.class,
             GrantCommands.class,
             BackupCommands.class,
+            StandbyCommands.class,
             ImportCommand.class,
             CutOverCommand.class
-            StandbyCommands.class,
-            ImportCommand.class
         })
 public final class Main {
     private Main() {}

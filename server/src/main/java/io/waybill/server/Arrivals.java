@@ -44,9 +44,6 @@ import org.jspecify.annotations.Nullable;
  * needs: because the table has been dropped, the file has been replaced, or a later snapshot is whole without it.
  */
 final class Arrivals implements Promotion.Referee {
-    /** After this much of the log, it asks whether a file is still needed. That can take a search of the whole table. */
-    static final Duration PATIENCE = Duration.ofMinutes(5);
-
     private static final int LOOKS_AT_ONCE = 1024;
     private static final int MAX_QUEUED_LOOKS = 32 * LOOKS_AT_ONCE;
     private static final Duration SHORTEST_PAUSE = Duration.ofSeconds(1);
@@ -245,7 +242,8 @@ final class Arrivals implements Promotion.Referee {
             try {
                 watch.lack = lackOf(watch);
             } catch (RuntimeException e) {
-                watch.lack = "files that cannot be read: " + Throwables.getRootCause(e).getMessage();
+                watch.lack = "files that cannot be read: "
+                        + Throwables.getRootCause(e).getMessage();
             } finally {
                 lookers.release();
                 looked.add(watch);

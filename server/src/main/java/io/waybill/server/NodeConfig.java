@@ -1,6 +1,5 @@
 package io.waybill.server;
 
-import io.waybill.storage.s3.MappedBuckets;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.CharMatcher;
@@ -12,6 +11,7 @@ import io.waybill.ledger.raft.Member;
 import io.waybill.server.api.WarehouseNames;
 import io.waybill.server.http.Listener;
 import io.waybill.storage.Storage;
+import io.waybill.storage.s3.MappedBuckets;
 import java.io.IOException;
 import java.io.StringReader;
 import java.nio.charset.StandardCharsets;
@@ -114,7 +114,11 @@ public final class NodeConfig {
     }
 
     private static boolean isOpenEnded(String key) {
-        return key.startsWith(STORAGE) || key.startsWith(CLIENT) || key.startsWith(CredentialsConfig.OF_NAMESPACE) || key.startsWith(OriginStorage.SETTINGS) || key.startsWith(Replicas.SETTINGS);
+        return key.startsWith(STORAGE)
+                || key.startsWith(CLIENT)
+                || key.startsWith(CredentialsConfig.OF_NAMESPACE)
+                || key.startsWith(OriginStorage.SETTINGS)
+                || key.startsWith(Replicas.SETTINGS);
     }
 
     public String id() {
@@ -218,8 +222,9 @@ public final class NodeConfig {
         } catch (IllegalArgumentException e) {
             throw new ConfigException("The setting storage." + e.getMessage());
         }
-        for (String one : list(Option.WAREHOUSE)) {
-            for (String other : list(Option.WAREHOUSE)) {
+        List<String> locations = buckets.standIns().isEmpty() ? List.of() : list(Option.WAREHOUSE);
+        for (String one : locations) {
+            for (String other : locations) {
                 if (!WarehouseSites.overlap(one, other)
                         && WarehouseSites.overlap(buckets.locate(one), buckets.locate(other))) {
                     throw new ConfigException(

@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.util.concurrent.RateLimiter;
 import io.waybill.ledger.raft.MarkStore;
 import io.waybill.ledger.raft.Origin;
@@ -28,6 +29,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.apache.iceberg.io.FileIO;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,7 +43,11 @@ public final class Standby implements AutoCloseable {
     private static final Duration SAVE_EVERY = Duration.ofSeconds(5);
     private static final Duration SURVEY_EVERY = Duration.ofSeconds(10);
 
+    /** After this much of the log, it asks whether a file is still needed. That can take a search of the whole table. */
+    private static final Duration PATIENCE = Duration.ofMinutes(5);
+
     private final NodeConfig config;
+    private final Duration patience;
     private final Path directory;
     private final FileIO storage;
     private final ArchiveLocation archiveLocation;
@@ -54,7 +60,13 @@ public final class Standby implements AutoCloseable {
 
     /** @param dataDirectory that of the standby, which differs from the settings' for a drill */
     public Standby(NodeConfig config, Path dataDirectory) {
+        this(config, dataDirectory, PATIENCE);
+    }
+
+    @VisibleForTesting
+    public Standby(NodeConfig config, Path dataDirectory, Duration patience) {
         this.config = config;
+        this.patience = patience;
         this.directory = directoryIn(dataDirectory);
         this.archiveLocation = new ArchiveLocation(config);
         ArchiveConfig source = archiveLocation.config();
@@ -75,12 +87,18 @@ public final class Standby implements AutoCloseable {
     }
 
     /** Returns once the node's directory belongs to a cluster, as it does after a promotion. */
-    public void follow() throws IOException, InterruptedException {
-        checkState(!isPromoted(), "%s belongs to a cluster. A standby needs a data.dir of its own", config.dataDirectory());
-        OwnerOnly.restrict(Files.createDirectories(directory.resolve("saved")));
+    public void follow(@Nullable Path metrics) throws IOException, InterruptedException {
+        checkState(
+                !isPromoted(),
+                "%s belongs to a cluster. A standby needs a data.dir of its own",
+                config.dataDirectory());
+        if (Files.notExists(config.dataDirectory())) {
+            OwnerOnly.restrict(Files.createDirectories(config.dataDirectory()));
+        }
+        OwnerOnly.restrict(Files.createDirectories(directory));
         try (FileChannel lock = FileChannel.open(directory.resolve("lock"), CREATE, WRITE)) {
             checkState(lock.tryLock() != null, "Another standby runs in %s", directory);
-            StandbyStatus status = new StandbyStatus(directory);
+            StandbyStatus status = new StandbyStatus(directory, metrics);
             boolean trustsSaved = true;
             while (!isPromoted()) {
                 try {
@@ -207,7 +225,7 @@ public final class Standby implements AutoCloseable {
     }
 
     private Arrivals newArrivals() {
-        return new Arrivals(replicas, Runtime.getRuntime().maxMemory() / 3, Arrivals.PATIENCE);
+        return new Arrivals(replicas, Runtime.getRuntime().maxMemory() / 3, patience);
     }
 
     private String complain(RuntimeException failure) {

@@ -15,19 +15,20 @@ import java.util.Map;
 import org.apache.iceberg.util.JsonUtil;
 import org.jspecify.annotations.Nullable;
 
-/** How far a standby has got. It serves nothing, so it keeps this in two files: as JSON, and as metrics for a textfile collector. */
+/** How far a standby has got. It serves nothing, so it keeps this in a file, and may keep metrics in another. */
 final class StandbyStatus {
     private static final String JSON = "status.json";
-    private static final String METRICS = "standby.prom";
 
     private final Path directory;
+    private final @Nullable Path metrics;
 
     /** What the last look at the other region found. */
     volatile @Nullable String cannotFence = "It has not been asked yet";
 
     volatile long archiveLagMillis;
 
-    StandbyStatus(Path directory) {
+    StandbyStatus(Path directory, @Nullable Path metrics) {
+        this.metrics = metrics;
         this.directory = directory;
     }
 
@@ -52,8 +53,8 @@ final class StandbyStatus {
                 .put("problem", problem);
         ArrayNode rows = status.putArray("warehouses");
         Map<String, ObjectNode> byName = new LinkedHashMap<>();
-        warehouses.forEach(name -> byName.put(
-                name, rows.addObject().put("warehouse", name).put("files-until-at-ms", until)));
+        warehouses.forEach(
+                name -> byName.put(name, rows.addObject().put("warehouse", name).put("files-until-at-ms", until)));
         long oldest = until;
         for (Arrivals.Watch watch : arrivals.watches()) {
             ObjectNode row = byName.remove(watch.replica.name());
@@ -68,14 +69,25 @@ final class StandbyStatus {
 
     private void publish(ObjectNode status) {
         long now = System.currentTimeMillis();
-        replace(JSON, status.put("written-at-ms", now).toString());
+        replace(directory.resolve(JSON), status.put("written-at-ms", now).toString());
+        if (metrics == null) {
+            return;
+        }
         replace(
-                METRICS,
+                metrics,
                 gauge("written_timestamp_seconds", now / 1000)
-                        + gauge("archive_timestamp_seconds", status.path("archive-until-at-ms").asLong() / 1000)
-                        + gauge("archive_lag_seconds", status.path("archive-lag-seconds").asDouble())
-                        + gauge("files_lag_seconds", status.path("files-lag-seconds").asDouble())
-                        + gauge("pending_changes", status.path("pending-changes").asLong())
+                        + gauge(
+                                "archive_timestamp_seconds",
+                                status.path("archive-until-at-ms").asLong() / 1000)
+                        + gauge(
+                                "archive_lag_seconds",
+                                status.path("archive-lag-seconds").asDouble())
+                        + gauge(
+                                "files_lag_seconds",
+                                status.path("files-lag-seconds").asDouble())
+                        + gauge(
+                                "pending_changes",
+                                status.path("pending-changes").asLong())
                         + gauge("problem", status.hasNonNull("problem") ? 1 : 0));
     }
 
@@ -83,10 +95,10 @@ final class StandbyStatus {
         return "# TYPE waybill_standby_%s gauge\nwaybill_standby_%1$s %s\n".formatted(name, value);
     }
 
-    private void replace(String name, String text) {
+    private static void replace(Path file, String text) {
         try {
-            Path next = Files.writeString(directory.resolve(name + ".next"), text);
-            Files.move(next, directory.resolve(name), StandardCopyOption.ATOMIC_MOVE);
+            Path next = Files.writeString(Path.of(file + ".next"), text);
+            Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -1,7 +1,5 @@
 package io.waybill.server;
 
-import io.waybill.server.credentials.Signing;
-import io.waybill.server.api.MappedTables;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.waybill.catalog.Catalog;
@@ -13,8 +11,10 @@ import io.waybill.catalog.warehouses.WarehouseRow;
 import io.waybill.ledger.Ledger;
 import io.waybill.protocol.WarehouseId;
 import io.waybill.server.api.Front;
+import io.waybill.server.api.MappedTables;
 import io.waybill.server.credentials.Delegation;
 import io.waybill.server.credentials.Mechanism;
+import io.waybill.server.credentials.Signing;
 import io.waybill.server.metrics.Metrics;
 import io.waybill.server.security.AccessControl;
 import io.waybill.server.security.TokenAccess;

@@ -1,6 +1,5 @@
 package io.waybill.server;
 
-import io.waybill.storage.s3.MappedBuckets;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.CharMatcher;
@@ -12,6 +11,7 @@ import io.waybill.catalog.warehouses.WarehouseRow;
 import io.waybill.protocol.FileNames;
 import io.waybill.server.credentials.Mechanism;
 import io.waybill.storage.Storage;
+import io.waybill.storage.s3.MappedBuckets;
 import io.waybill.tables.files.Links;
 import io.waybill.tables.files.Locations;
 import io.waybill.tables.files.Parallel;

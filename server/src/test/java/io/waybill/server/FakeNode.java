@@ -120,7 +120,8 @@ final class FakeNode implements Messenger, Backend, AutoCloseable {
                         () -> CompletableFuture.completedFuture(
                                 Keys.mint(System.currentTimeMillis(), ThreadLocalRandom.current())),
                         new WarehouseNames(List.of("s3://warehouse", "s3://süd/wh/"), List.of("prod")),
-                        new OnlyFirst(new Front(WarehouseId.FIRST, Map.of("s3.endpoint", "http://127.0.0.1:1"), null, null)))
+                        new OnlyFirst(
+                                new Front(WarehouseId.FIRST, Map.of("s3.endpoint", "http://127.0.0.1:1"), null, null)))
                 .routes());
         routes.add(Route.instant("GET /livez", Route.Access.ANYONE, _ -> Reply.noContent()));
         int port = new Listener(id, routes, (route, call) -> gate.admit(route, call), limits)

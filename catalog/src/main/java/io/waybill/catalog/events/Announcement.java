@@ -1,17 +1,17 @@
 package io.waybill.catalog.events;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.waybill.ledger.Command;
-import java.util.function.Supplier;
-import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.waybill.ledger.Command;
 import io.waybill.ledger.Edit;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Unpacker;
 import io.waybill.protocol.WarehouseId;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
 
 /**
  * The events of one command, which are one value in the ledger's feed and so stay together.

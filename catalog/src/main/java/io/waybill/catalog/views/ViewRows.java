@@ -1,25 +1,25 @@
 package io.waybill.catalog.views;
 
-import org.apache.iceberg.util.JsonUtil;
-import io.waybill.tables.state.NewVersion;
-import io.waybill.catalog.warehouses.WarehouseLedger;
-import io.waybill.ledger.KeyTag;
-import io.waybill.ledger.Edit;
-import io.waybill.ledger.Command;
-import java.util.ArrayList;
-import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.waybill.catalog.names.Names;
+import io.waybill.catalog.warehouses.WarehouseLedger;
+import io.waybill.ledger.Command;
+import io.waybill.ledger.Edit;
+import io.waybill.ledger.KeyTag;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Rows;
 import io.waybill.ledger.Unpacker;
 import io.waybill.protocol.Problem;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.state.CheckedProperties;
+import io.waybill.tables.state.NewVersion;
+import java.util.ArrayList;
+import java.util.List;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.rest.responses.ImmutableLoadViewResponse;
 import org.apache.iceberg.rest.responses.LoadViewResponseParser;
+import org.apache.iceberg.util.JsonUtil;
 import org.apache.iceberg.view.ViewMetadata;
 import org.jspecify.annotations.Nullable;
 

@@ -35,6 +35,9 @@ public final class StandbyCommands implements Callable<Integer> {
     @Option(names = "--config", paramLabel = "FILE", description = "The settings of the node that it is to become.")
     private @Nullable Path config;
 
+    @Option(names = "--metrics-file", paramLabel = "FILE", description = "Where to keep its status as metrics.")
+    private @Nullable Path metrics;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         if (config == null) {
@@ -42,7 +45,7 @@ public final class StandbyCommands implements Callable<Integer> {
         }
         NodeConfig node = NodeConfig.load(config, System.getenv());
         try (Standby standby = new Standby(node, node.dataDirectory())) {
-            standby.follow();
+            standby.follow(metrics);
         } catch (IllegalArgumentException | IllegalStateException e) {
             throw new Failure("The standby cannot start: " + e.getMessage(), e);
         }
@@ -64,7 +67,8 @@ public final class StandbyCommands implements Callable<Integer> {
         if (written.plus(LONGEST_SILENCE).isBefore(Instant.now())) {
             throw new Failure("The standby has been silent since " + written + ".");
         } else if (status.hasNonNull("problem")) {
-            throw new Failure("The standby is not following. " + status.get("problem").asText() + ".");
+            throw new Failure(
+                    "The standby is not following. " + status.get("problem").asText() + ".");
         }
     }
 
@@ -118,7 +122,11 @@ public final class StandbyCommands implements Callable<Integer> {
             @Mixin Output output,
             @Option(names = "--config", required = true, paramLabel = "FILE", description = "The drill's settings.")
                     Path settings,
-            @Option(names = "--from", required = true, paramLabel = "DIRECTORY", description = "The standby's data.dir.")
+            @Option(
+                            names = "--from",
+                            required = true,
+                            paramLabel = "DIRECTORY",
+                            description = "The standby's data.dir.")
                     Path from)
             throws IOException {
         NodeConfig node = NodeConfig.load(settings, System.getenv());
@@ -157,8 +165,9 @@ public final class StandbyCommands implements Callable<Integer> {
     private static void show(Output output, LossReport report, String result) {
         JsonNode json = report.json();
         List<String> lines = new ArrayList<>(List.of(result));
-        lines.add("The replica has the archive of cluster %s up to %s. A commit that it has no trace of is lost unnamed."
-                .formatted(json.path("cluster").asText(), timeOf(json.path("archive-until-at-ms"))));
+        lines.add(
+                "The replica has the archive of cluster %s up to %s. A commit that it has no trace of is lost unnamed."
+                        .formatted(json.path("cluster").asText(), timeOf(json.path("archive-until-at-ms"))));
         if (json.has("archive-lacks-until-at-ms")) {
             lines.add("It lacks pieces that the cluster archived, up to %s."
                     .formatted(timeOf(json.path("archive-lacks-until-at-ms"))));
@@ -176,7 +185,11 @@ public final class StandbyCommands implements Callable<Integer> {
         for (JsonNode change : json.path("given-up")) {
             rows.addObject()
                     .<ObjectNode>setAll((ObjectNode) change)
-                    .put("name", change.hasNonNull("name") ? Names.ofTable(change) : Names.ofNamespace(change.path("namespace")));
+                    .put(
+                            "name",
+                            change.hasNonNull("name")
+                                    ? Names.ofTable(change)
+                                    : Names.ofNamespace(change.path("namespace")));
         }
         output.summary(
                 report.json().put("result", result),

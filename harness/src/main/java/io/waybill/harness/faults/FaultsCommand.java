@@ -1,7 +1,5 @@
 package io.waybill.harness.faults;
 
-import io.waybill.harness.faults.region.CopyCommand;
-import io.waybill.harness.faults.region.RegionCommand;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.io.MoreFiles;
@@ -15,6 +13,8 @@ import io.waybill.harness.faults.failover.FailoverCommand;
 import io.waybill.harness.faults.nemesis.Fault;
 import io.waybill.harness.faults.node.FaultyNode;
 import io.waybill.harness.faults.node.PlantedBug;
+import io.waybill.harness.faults.region.CopyCommand;
+import io.waybill.harness.faults.region.RegionCommand;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.URI;

@@ -53,7 +53,8 @@ public final class Origin {
                         ? null
                         : failure instanceof TimeoutException
                                 ? "It gave no answer within " + PATIENCE.toSeconds() + " s"
-                                : String.valueOf(Throwables.getRootCause(failure).getMessage()));
+                                : String.valueOf(
+                                        Throwables.getRootCause(failure).getMessage()));
     }
 
     /** Only while there is no obstacle. */
@@ -93,7 +94,10 @@ public final class Origin {
             }
         } catch (RuntimeException e) {
             if (complaints.tryAcquire()) {
-                LOG.warn("The old region's cluster {} is not fenced yet, and must stay stopped: {}", owed.getFirst(), e.toString());
+                LOG.warn(
+                        "The old region's cluster {} is not fenced yet, and must stay stopped: {}",
+                        owed.getFirst(),
+                        e.toString());
             }
         }
     }

@@ -167,9 +167,14 @@ final class Succession {
         edits.addAll(Takeover.of(ledger).edits());
         edits.add(new Edit.Delete(keepsFilesKey()));
         if (store.rows().get(Promotion.mark().key()) != null) {
-            // Files of the commits that it gave up may have been copied here until now, and must never pass for orphans.
+            // Files of the commits that it gave up may have been copied here until now, and must never pass for
+            // orphans.
             long now = currentMillis(ledger);
-            widenGap(ledger, gap -> gap.reaching(now), List.of(new Edit.Delete(Promotion.mark().key())), () -> true);
+            widenGap(
+                    ledger,
+                    gap -> gap.reaching(now),
+                    List.of(new Edit.Delete(Promotion.mark().key())),
+                    () -> true);
         }
         RaftLedger.await(ledger.propose(new Command(null, List.of(), edits)));
         fence.open();

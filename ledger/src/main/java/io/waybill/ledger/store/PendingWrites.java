@@ -109,9 +109,7 @@ final class PendingWrites implements View {
         }
         Pending decider = space == Space.KEYS ? claims.get(ByteBuffer.wrap(key)) : null;
         Command.Claim claim = decider == null ? null : decider.command().claim();
-        return decider == null || claim == null
-                ? stored.get(space, key)
-                : KeyRecords.pack(claim, decider.timeMillis());
+        return decider == null || claim == null ? stored.get(space, key) : KeyRecords.pack(claim, decider.timeMillis());
     }
 
     @Override

@@ -1,6 +1,5 @@
 package io.waybill.server.api;
 
-import io.waybill.server.http.Threads;
 import static com.google.common.base.Strings.emptyToNull;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -21,6 +20,7 @@ import io.waybill.server.http.ClientLibrary;
 import io.waybill.server.http.Rejection;
 import io.waybill.server.http.Route;
 import io.waybill.server.http.Route.Access;
+import io.waybill.server.http.Threads;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -179,7 +179,9 @@ public final class IcebergApi {
                 access,
                 call -> spareKey(operation, call).thenCompose(key -> {
                     Request request = request(operation, call, key);
-                    CompletableFuture<Reply> reply = Delegation.isAskedFor(call, operation) ? withAccess(call, request) : catalog.handle(request);
+                    CompletableFuture<Reply> reply = Delegation.isAskedFor(call, operation)
+                            ? withAccess(call, request)
+                            : catalog.handle(request);
                     return operation == Operation.LOAD_TABLE && MappedTables.mayLoseItsWay(call)
                             ? unlessMapped(call, request, reply)
                             : reply;
@@ -193,9 +195,7 @@ public final class IcebergApi {
             return mapped == null
                     ? load
                     : load.thenApplyAsync(
-                            reply -> reply.status() >= 400
-                                    ? reply
-                                    : mapped.screen(call, request.table(), reply),
+                            reply -> reply.status() >= 400 ? reply : mapped.screen(call, request.table(), reply),
                             Threads.VIRTUAL);
         });
     }

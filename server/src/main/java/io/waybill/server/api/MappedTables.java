@@ -46,9 +46,8 @@ public record MappedTables(Ledger ledger, MappedBuckets buckets, boolean signs) 
         return placement.territory().directories().stream()
                 .filter(buckets::moves)
                 .findFirst()
-                .map(directory -> Reply.error(
-                        Problem.UNPROCESSABLE,
-                        """
+                .map(directory ->
+                        Reply.error(Problem.UNPROCESSABLE, """
                         Table %s names its files under %s, but they are now under %s, and this client cannot be told so. \
                         Use Iceberg's Java library, or PyIceberg with credentials.mode=signing, or rewrite the table's paths\
                         """.formatted(table, directory, buckets.locate(directory))))

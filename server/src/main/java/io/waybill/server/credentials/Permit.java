@@ -1,13 +1,13 @@
 package io.waybill.server.credentials;
 
-import com.google.common.collect.Lists;
-import io.waybill.storage.s3.MappedBuckets;
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.collect.Lists;
 import io.waybill.catalog.Principal;
 import io.waybill.catalog.names.Managed;
 import io.waybill.catalog.names.TableDirectories;
 import io.waybill.protocol.WarehouseId;
+import io.waybill.storage.s3.MappedBuckets;
 import java.util.List;
 import java.util.Map;
 import org.apache.iceberg.catalog.TableIdentifier;

@@ -111,7 +111,9 @@ public final class Signing extends Mechanism {
                 this::sign,
                 DELETE,
                 (call, permit) -> deletions.serve(
-                        permit.inStorage(terms.buckets()), call.variable("bucket"), requireSmall(call).body()));
+                        permit.inStorage(terms.buckets()),
+                        call.variable("bucket"),
+                        requireSmall(call).body()));
     }
 
     /** A client's {@link Permit#identity}: in the query of the endpoint that it was given, or else among its request's properties. */
@@ -130,7 +132,8 @@ public final class Signing extends Mechanism {
 
     private Reply sign(Call call, Permit permit) {
         JsonNode json = requireSmall(call).json();
-        StorageRequest request = Refusal.ifInvalid(() -> StorageRequest.parse(json, signer.endpoints()).sentTo(terms.buckets()));
+        StorageRequest request = Refusal.ifInvalid(
+                () -> StorageRequest.parse(json, signer.endpoints()).sentTo(terms.buckets()));
         Signed signed = request.isBatchDelete()
                 ? toThisNode(call, permit, request)
                 : signer.sign(
@@ -138,7 +141,10 @@ public final class Signing extends Mechanism {
                         request.origin(),
                         request.path(),
                         request.parameters(),
-                        new SigningRules(permit.inStorage(terms.buckets()), terms.usableKeys(permit.table().namespace())).admit(request),
+                        new SigningRules(
+                                        permit.inStorage(terms.buckets()),
+                                        terms.usableKeys(permit.table().namespace()))
+                                .admit(request),
                         clock.instant());
 
         ObjectNode reply = JsonUtil.mapper().createObjectNode().put("uri", signed.uri());

@@ -1,12 +1,12 @@
 package io.waybill.server.credentials;
 
-import io.waybill.storage.s3.MappedBuckets;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import io.waybill.server.http.Urls;
+import io.waybill.storage.s3.MappedBuckets;
 import java.net.URI;
 import java.util.HashMap;
 import java.util.List;
@@ -68,7 +68,10 @@ record StorageRequest(
         boolean isInHost = location.equals("s3://" + named + path);
         return new StorageRequest(
                 method,
-                isInHost ? URI.create(origin.getScheme() + "://" + real + origin.getAuthority().substring(named.length())) : origin,
+                isInHost
+                        ? URI.create(origin.getScheme() + "://" + real
+                                + origin.getAuthority().substring(named.length()))
+                        : origin,
                 isInHost ? path : "/" + real + path.substring(1 + named.length()),
                 buckets.locate(location),
                 parameters,

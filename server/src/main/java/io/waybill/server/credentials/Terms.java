@@ -1,7 +1,7 @@
 package io.waybill.server.credentials;
 
-import io.waybill.storage.s3.MappedBuckets;
 import io.waybill.protocol.WarehouseId;
+import io.waybill.storage.s3.MappedBuckets;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;

@@ -193,7 +193,9 @@ public final class Vending extends Mechanism {
         List<String> kmsKeys = terms.usableKeys(namespace);
         Signing signing = permit.privilege() == Privilege.APPEND ? forAppenders : null;
         String policy = SessionPolicy.of(
-                (signing == null ? permit : permit.readOnly()).inStorage(terms.buckets()), role == null ? "aws" : partitionOf(role), kmsKeys);
+                (signing == null ? permit : permit.readOnly()).inStorage(terms.buckets()),
+                role == null ? "aws" : partitionOf(role),
+                kmsKeys);
         Sts.Keys keys = sts.get().assumeRole(role, permit.principal().name(), policy, terms.lifetime());
         Map<String, String> config = new HashMap<>(referral(permit));
         config.putAll(signing == null ? permit.clientConfig() : signing.referral(permit));

@@ -1,6 +1,5 @@
 package io.waybill.server.credentials;
 
-import io.waybill.storage.s3.MappedBuckets;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,6 +11,7 @@ import io.waybill.catalog.names.TableDirectories;
 import io.waybill.ledger.UnavailableException;
 import io.waybill.protocol.WarehouseId;
 import io.waybill.server.http.Urls;
+import io.waybill.storage.s3.MappedBuckets;
 import io.waybill.storage.s3.Sts;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.memory.SharedCaches;

@@ -26,8 +26,7 @@ public record MappedBuckets(Map<String, String> standIns) {
                     "%s%s must map a bucket's name to another's, or to an access point's alias",
                     PREFIX,
                     named);
-            checkArgument(
-                    !standIns.containsKey(standIn), "%s%s maps to a bucket that is mapped itself", PREFIX, named);
+            checkArgument(!standIns.containsKey(standIn), "%s%s maps to a bucket that is mapped itself", PREFIX, named);
         });
         return new MappedBuckets(standIns);
     }

@@ -127,8 +127,7 @@ final class S3Client implements AutoCloseable {
             parameters.put("continuation-token", token);
         }
         S3Location bucket = prefix.withKey("");
-        S3Request request =
-                request(HttpMethod.GET, endpoint, bucket, parameters, Map.of(), List.of());
+        S3Request request = request(HttpMethod.GET, endpoint, bucket, parameters, Map.of(), List.of());
         return ListPage.parse(await(send(request, false)).body(), bucket);
     }
 

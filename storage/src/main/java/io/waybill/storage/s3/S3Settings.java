@@ -98,7 +98,9 @@ record S3Settings(
     /** Ignoring a property could write files unencrypted, or as the wrong principal. */
     private static void refuseUnknown(Set<String> names) {
         for (String name : names) {
-            if ((name.startsWith("s3.") || name.startsWith("client.")) && !KNOWN.contains(name) && !name.startsWith(MappedBuckets.PREFIX)) {
+            if ((name.startsWith("s3.") || name.startsWith("client."))
+                    && !KNOWN.contains(name)
+                    && !name.startsWith(MappedBuckets.PREFIX)) {
                 throw unsupported("%s (it knows %s)".formatted(name, new TreeSet<>(KNOWN)));
             }
         }

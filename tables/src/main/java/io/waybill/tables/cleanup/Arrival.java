@@ -4,10 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import io.waybill.tables.files.StorageException;
 import io.waybill.tables.files.Warehouse;
+import io.waybill.tables.manifest.AvroFile;
 import io.waybill.tables.manifest.FileEntry;
 import io.waybill.tables.manifest.Manifest;
 import io.waybill.tables.manifest.ManifestListReader;
-import io.waybill.tables.manifest.AvroFile;
 import io.waybill.tables.manifest.Obstacle;
 import io.waybill.tables.state.NewVersion;
 import java.util.List;
@@ -44,16 +44,24 @@ public final class Arrival {
             return lacked;
         }
         Set<String> absent = ConcurrentHashMap.newKeySet(1);
-        read(lists, absent, warehouse, (_, file) -> ManifestListReader.forEach(file, manifest -> {
-            if (isNew(manifest)) {
-                manifests.put(manifest.path(), manifest);
-            }
-        }));
-        read(manifests.keySet(), absent, warehouse, (path, file) -> FileEntry.forEach(requireNonNull(manifests.get(path)), file, entry -> {
-            if (warehouse.checksDataFiles() && isNew(entry)) {
-                files.add(entry.path());
-            }
-        }));
+        read(
+                lists,
+                absent,
+                warehouse,
+                (_, file) -> ManifestListReader.forEach(file, manifest -> {
+                    if (isNew(manifest)) {
+                        manifests.put(manifest.path(), manifest);
+                    }
+                }));
+        read(
+                manifests.keySet(),
+                absent,
+                warehouse,
+                (path, file) -> FileEntry.forEach(requireNonNull(manifests.get(path)), file, entry -> {
+                    if (warehouse.checksDataFiles() && isNew(entry)) {
+                        files.add(entry.path());
+                    }
+                }));
         if (absent.isEmpty()) {
             absent.addAll(new MissingFiles(warehouse, () -> {}).among(files, StorageException::isArchived));
             files.retainAll(absent);

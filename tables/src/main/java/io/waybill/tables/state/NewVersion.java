@@ -15,8 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param lastSequenceNumber the table's before the command, or -1 if it is new
  * @param looseFiles its metadata file and statistics, if it has new ones
  */
-public record NewVersion(
-        long tableId, long lastSequenceNumber, List<Snapshot> snapshots, List<LooseFile> looseFiles) {
+public record NewVersion(long tableId, long lastSequenceNumber, List<Snapshot> snapshots, List<LooseFile> looseFiles) {
 
     /** @param key that of its row */
     public record Snapshot(long id, String manifestList, byte[] key) {}

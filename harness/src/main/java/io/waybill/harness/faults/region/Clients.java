@@ -76,7 +76,8 @@ final class Clients implements AutoCloseable {
         this.nodes = nodes;
         Map<String, String> handedOut = new HashMap<>();
         for (String warehouse : BUCKETS.keySet()) {
-            var config = require(Message.of("GET", "/v1/config?warehouse=" + warehouse)).json();
+            var config = require(Message.of("GET", "/v1/config?warehouse=" + warehouse))
+                    .json();
             prefixes.put(warehouse, config.at("/overrides/prefix").asText(""));
             handedOut.putAll(JsonUtil.getStringMap("defaults", config));
         }
@@ -99,7 +100,8 @@ final class Clients implements AutoCloseable {
         Clients clients = new Clients(cluster.uris());
         BUCKETS.forEach((warehouse, bucket) -> {
             clients.require(clients.post(warehouse, "/v1/namespaces", "{\"namespace\": [\"db\"]}"));
-            names().forEach(name -> clients.require(clients.post(warehouse, "/v1/namespaces/db/tables", """
+            names().forEach(name ->
+                    clients.require(clients.post(warehouse, "/v1/namespaces/db/tables", """
                     {"name": "%s", "location": "s3://%s/db/%1$s", "schema": {"type": "struct", "fields": [
                       {"id": 1, "name": "row", "type": "long", "required": true}]}}""".formatted(name, bucket))));
         });
@@ -124,7 +126,10 @@ final class Clients implements AutoCloseable {
                 throw new UncheckedIOException(e);
             }
             ObjectNode change = body.withArrayProperty("table-changes").addObject();
-            change.putObject("identifier").put("name", name).putArray("namespace").add("db");
+            change.putObject("identifier")
+                    .put("name", name)
+                    .putArray("namespace")
+                    .add("db");
             ObjectNode append = change.putObject("append").put("snapshot-id", isRerun ? job.id << 32 : job.id);
             append.putArray("data-files")
                     .addObject()
@@ -168,12 +173,20 @@ final class Clients implements AutoCloseable {
     Map<String, List<Long>> scan(Set<String> missing) {
         Map<String, List<Long>> found = new ConcurrentHashMap<>();
         for (String warehouse : BUCKETS.keySet()) {
-            Map<String, String> settings = Map.of("uri", nodes.getFirst().toString(), "warehouse", warehouse, "io-impl", storage.getClass().getName());
+            Map<String, String> settings = Map.of(
+                    "uri",
+                    nodes.getFirst().toString(),
+                    "warehouse",
+                    warehouse,
+                    "io-impl",
+                    storage.getClass().getName());
             try (RESTCatalog catalog = new RESTCatalog()) {
                 catalog.initialize(warehouse, settings);
                 names().parallel().forEach(name -> {
                     try {
-                        found.put(warehouse + "/" + name, jobsIn(catalog.loadTable(TableIdentifier.of("db", name)), missing));
+                        found.put(
+                                warehouse + "/" + name,
+                                jobsIn(catalog.loadTable(TableIdentifier.of("db", name)), missing));
                     } catch (NotFoundException e) {
                         missing.add(String.valueOf(e.getMessage()));
                     }

@@ -14,7 +14,8 @@ import picocli.CommandLine.Option;
 @Command(
         name = "replicate",
         showDefaultValues = true,
-        description = "Copy buckets from one local blob service to another, late and out of order, until it is stopped.")
+        description =
+                "Copy buckets from one local blob service to another, late and out of order, until it is stopped.")
 public final class CopyCommand implements Callable<Integer> {
     @Option(names = "--from", required = true, paramLabel = "URI", description = "The first blob service.")
     URI from = URI.create("");

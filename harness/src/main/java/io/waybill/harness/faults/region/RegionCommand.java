@@ -96,7 +96,15 @@ public final class RegionCommand implements Callable<Integer> {
                 acknowledged.size(),
                 acknowledged.stream().filter(Commit::wasReplayed).count(),
                 record.givenUp().stream().map(GivenUp::id).distinct().count(),
-                record.givenUp().stream().filter(it -> !it.lacks().isEmpty()).map(GivenUp::id).distinct().count(),
-                record.givenUp().stream().filter(GivenUp::isPastAGap).map(GivenUp::id).distinct().count());
+                record.givenUp().stream()
+                        .filter(it -> !it.lacks().isEmpty())
+                        .map(GivenUp::id)
+                        .distinct()
+                        .count(),
+                record.givenUp().stream()
+                        .filter(GivenUp::isPastAGap)
+                        .map(GivenUp::id)
+                        .distinct()
+                        .count());
     }
 }

@@ -81,7 +81,8 @@ final class RegionLoss {
                     end.complete(null);
                 }
                 sinceLoss = Stopwatch.createStarted();
-                report = regions.promote("--accept-loss", kind == Kind.LOST ? "--old-cluster-stopped" : "--halt-running");
+                report = regions.promote(
+                        "--accept-loss", kind == Kind.LOST ? "--old-cluster-stopped" : "--halt-running");
             } finally {
                 end.complete(null);
             }
@@ -89,7 +90,8 @@ final class RegionLoss {
             regions.west().start();
             sinceLoss.stop();
         }
-        progress.accept("All nodes serve after %d s".formatted(sinceLoss.elapsed().toSeconds()));
+        progress.accept(
+                "All nodes serve after %d s".formatted(sinceLoss.elapsed().toSeconds()));
         requireFenced(kind);
         return new Result(record(report), sinceLoss.elapsed());
     }
@@ -118,9 +120,8 @@ final class RegionLoss {
         try (LocalCluster drill = regions.drill(plan);
                 Clients clients = new Clients(drill.uris())) {
             Set<String> missing = ConcurrentHashMap.newKeySet();
-            int commits = clients.scan(missing).values().stream()
-                    .mapToInt(List::size)
-                    .sum();
+            int commits =
+                    clients.scan(missing).values().stream().mapToInt(List::size).sum();
             if (!missing.isEmpty()) {
                 throw new Failure("The drill names missing files: " + missing);
             }
@@ -152,7 +153,8 @@ final class RegionLoss {
         List<GivenUp> givenUp = report.path("given-up")
                 .valueStream()
                 .map(change -> new GivenUp(
-                        change.path("warehouse").asText() + "/" + change.path("name").asText(),
+                        change.path("warehouse").asText() + "/"
+                                + change.path("name").asText(),
                         change.path("snapshot-id").asLong(),
                         change.path("why").asText().replaceFirst("^" + LACKS + "|.*", ""),
                         change.path("why").asText().contains("past a gap")))

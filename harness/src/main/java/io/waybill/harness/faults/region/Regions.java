@@ -97,7 +97,9 @@ public final class Regions implements AutoCloseable {
 
     /** Runs {@code waybill standby promote}, and returns its report. */
     public JsonNode promote(String... options) {
-        run("promote", Stream.concat(Stream.of("standby", "promote", "--config", config().toString()), Stream.of(options)));
+        run(
+                "promote",
+                Stream.concat(Stream.of("standby", "promote", "--config", config().toString()), Stream.of(options)));
         try {
             return JsonUtil.mapper().readTree(Files.readAllBytes(data().resolve("given-up.json")));
         } catch (IOException e) {

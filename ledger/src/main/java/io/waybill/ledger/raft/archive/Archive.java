@@ -1,8 +1,5 @@
 package io.waybill.ledger.raft.archive;
 
-import java.util.stream.Gatherers;
-import java.util.stream.Collectors;
-import java.util.Set;
 import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -15,7 +12,10 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 import java.util.zip.CRC32C;
 

@@ -1,10 +1,8 @@
 package io.waybill.ledger.raft.archive;
 
-import com.alipay.sofa.jraft.entity.LogId;
-import java.util.HashSet;
-import java.util.Set;
 import static com.google.common.base.Preconditions.checkState;
 
+import com.alipay.sofa.jraft.entity.LogId;
 import com.google.common.util.concurrent.RateLimiter;
 import io.waybill.ledger.Unpacker;
 import io.waybill.ledger.raft.archive.Piece.Checkpoint;
@@ -18,8 +16,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -73,7 +73,8 @@ final class ArchiveReader {
                 readable,
                 (segment, rounds) -> rounds.stream()
                         .filter(round -> round.getFirst().index() > index
-                                && shown.add(new LogId(round.getFirst().index(), segment.last().getTerm())))
+                                && shown.add(new LogId(
+                                        round.getFirst().index(), segment.last().getTerm())))
                         .flatMap(List::stream)
                         .filter(entry -> entry.command().hasRemaining())
                         .forEach(visitor));

@@ -109,7 +109,8 @@ public final class Follower {
         }
         var segments = chain.iterator();
         chain.stream()
-                .gather(Gatherers.mapConcurrent(ArchiveReader.READS_AT_ONCE, new ArchiveReader(archive, _ -> {})::roundsOf))
+                .gather(Gatherers.mapConcurrent(
+                        ArchiveReader.READS_AT_ONCE, new ArchiveReader(archive, _ -> {})::roundsOf))
                 .forEachOrdered(rounds -> {
                     rounds.forEach(backlog::decide);
                     last = segments.next().last();

@@ -1,38 +1,25 @@
 package io.waybill.ledger.raft.archive;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Lists;
-import com.google.common.util.concurrent.RateLimiter;
 import io.waybill.ledger.Command;
 import io.waybill.ledger.Rows;
-import io.waybill.ledger.Unpacker;
 import io.waybill.ledger.raft.DeletionMarks;
 import io.waybill.ledger.raft.MarkStore;
 import io.waybill.ledger.raft.archive.Piece.Segment;
-import io.waybill.ledger.raft.flow.PackedRounds;
 import io.waybill.ledger.store.Backups;
 import io.waybill.ledger.store.Commands;
 import io.waybill.ledger.store.Entry;
 import io.waybill.ledger.store.Store;
-import java.io.IOException;
-import java.io.OutputStream;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -115,7 +102,8 @@ public final class Restore {
             fence.accept(store.rows(), Lists.asList(cluster(), successors.toArray(String[]::new)));
             chain = chain.renewed(untilMillis, archive, marks);
             replay(store);
-            reader.showLater(chain.later(), store.appliedIndex(), entry -> observer.dropped(Commands.decode(entry.command())));
+            reader.showLater(
+                    chain.later(), store.appliedIndex(), entry -> observer.dropped(Commands.decode(entry.command())));
             successors.forEach(successor -> progress.accept(
                     "Cluster %s had replaced this one. Whatever it committed is left out, and is not in the report."
                             .formatted(successor)));

@@ -22,8 +22,7 @@ import java.util.regex.Pattern;
  * nothing of the standby's process.
  */
 record SavedState(Path directory, long serial, String cluster, LogId last, long timeMillis) {
-    private static final Pattern NAME =
-            Pattern.compile("N-(\\p{XDigit}{16})-N\\.N-N".replace("N", "(\\d{1,18})"));
+    private static final Pattern NAME = Pattern.compile("N-(\\p{XDigit}{16})-N\\.N-N".replace("N", "(\\d{1,18})"));
 
     /** So that one which another process has just chosen stays while that reads it. */
     private static final int KEPT = 4;

@@ -1,0 +1,228 @@
+package io.waybill.harness.operations;
+
+import static io.waybill.harness.operations.Operator.waybill;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.waybill.catalog.Lake;
+import io.waybill.cli.NodeClient;
+import io.waybill.cli.Ports;
+import io.waybill.server.Node;
+import io.waybill.server.NodeConfig;
+import io.waybill.server.Seams;
+import io.waybill.server.Standby;
+import io.waybill.storage.LocalFileIO;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.Transaction;
+import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.rest.RESTCatalog;
+import org.apache.iceberg.view.BaseView;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Which commits a promotion would give up. The standby reads the cluster's own directories, and stopped before any table was made.
+ * So a file that a test deletes is one that has yet to arrive.
+ */
+class StandbyTest {
+    private static final Duration PATIENCE = Duration.ofMinutes(2);
+    private static final Ports PORTS = Ports.claimFree();
+    private static final URI ADDRESS = URI.create("http://127.0.0.1:" + PORTS.http(1));
+    private static final RESTCatalog CATALOG = new RESTCatalog();
+
+    private static Node node;
+    private static Path settings;
+
+    private final TableIdentifier name = newName();
+
+    @TempDir
+    static Path dir;
+
+    @BeforeAll
+    static void start() throws Exception {
+        node = Node.start(NodeConfig.load(settings("east"), Map.of()), Seams.NONE);
+        new NodeClient(List.of(ADDRESS), PATIENCE).post("/v1/namespaces", Map.of("namespace", List.of("db")));
+        CATALOG.initialize("east", Map.of("uri", ADDRESS.toString(), "io-impl", LocalFileIO.class.getName()));
+        awaitArchive();
+        settings = settings("west");
+        Thread standby = Thread.ofPlatform()
+                .start(() -> waybill("standby", "--config", settings, "--metrics-file", dir.resolve("standby.prom")));
+        await().atMost(PATIENCE)
+                .until(() -> waybill("standby", "status", "--config", settings).status() == 0);
+        standby.interrupt();
+        standby.join();
+    }
+
+    @AfterAll
+    static void stop() throws IOException {
+        CATALOG.close();
+        node.close();
+    }
+
+    @Test
+    void itsStatusShowsEachWarehouseAndWhyItCouldNotFence() throws IOException {
+        assertThat(waybill("standby", "status", "--config", settings).out())
+                .contains("archive until at", "default", "No setting standby.origin.*");
+        assertThat(Files.readString(dir.resolve("standby.prom"))).contains("waybill_standby_problem 0");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"1", "2", "3"})
+    void aCommitWaitsForEachKindOfFileThatItBrought(String format) throws IOException {
+        Table table = CATALOG.buildTable(name, Lake.SCHEMA)
+                .withProperty("format-version", format)
+                .create();
+        append(table);
+        DataFile data = append(table);
+        Snapshot snapshot = table.currentSnapshot();
+        List<String> files = List.of(
+                metadataFileOf(table),
+                data.location(),
+                snapshot.allManifests(table.io()).getFirst().path(),
+                snapshot.manifestListLocation());
+        table.updateProperties().set("later", "true").commit();
+        assertThat(givenUp(PATIENCE)).isEmpty();
+
+        for (String file : files) {
+            table.io().deleteFile(file);
+            assertThat(givenUp(PATIENCE))
+                    .containsExactly("append lacks " + file, "update-table rests on an earlier one");
+        }
+    }
+
+    @Test
+    void aMergedManifestCostsNoLookAtTheFilesThatItCarriesOver() throws IOException {
+        Table table = CATALOG.buildTable(name, Lake.SCHEMA)
+                .withProperty("commit.manifest.min-count-to-merge", "2")
+                .create();
+        DataFile first = append(table);
+        table.newAppend().appendFile(Lake.file(table)).commit();
+        assertThat(table.currentSnapshot().allManifests(table.io())).hasSize(1);
+
+        table.io().deleteFile(first.location());
+
+        assertThat(givenUp(PATIENCE))
+                .containsExactly("append lacks " + first.location(), "append rests on an earlier one");
+    }
+
+    @Test
+    void aTableThatIsCreatedWithRowsAndAViewWaitForTheirFiles() throws IOException {
+        Transaction creation = CATALOG.buildTable(name, Lake.SCHEMA).createTransaction();
+        DataFile data = append(creation.table());
+        creation.commitTransaction();
+        TableIdentifier viewName = TableIdentifier.of("db", name.name() + "_view");
+        BaseView view = (BaseView) CATALOG.buildView(viewName)
+                .withSchema(Lake.SCHEMA)
+                .withDefaultNamespace(Namespace.of("db"))
+                .withQuery("spark", "SELECT 1, 2")
+                .create();
+        String file = view.operations().current().metadataFileLocation();
+
+        List.of(data.location(), file).forEach(creation.table().io()::deleteFile);
+
+        assertThat(givenUp(PATIENCE))
+                .containsExactly("create-table lacks " + data.location(), "create-view lacks " + file);
+    }
+
+    @Test
+    void aDropDoesNotWaitForFilesThatItsEngineHasDeleted() throws IOException {
+        Table table = CATALOG.createTable(name, Lake.SCHEMA);
+        DataFile data = append(table);
+        CATALOG.dropTable(name, false);
+        List.of(data.location(), metadataFileOf(table)).forEach(table.io()::deleteFile);
+        CATALOG.createTable(name, Lake.SCHEMA);
+
+        assertThat(givenUp(PATIENCE)).isEmpty();
+    }
+
+    @Test
+    void anExpiredSnapshotStopsWaitingOnlyOnceALaterOneIsWholeWithoutIt() throws IOException {
+        Table table = CATALOG.createTable(name, Lake.SCHEMA);
+        DataFile data = append(table);
+        Snapshot first = table.currentSnapshot();
+        append(table);
+        table.expireSnapshots().expireSnapshotId(first.snapshotId()).commit();
+        table.io().deleteFile(first.manifestListLocation());
+
+        assertThat(givenUp(PATIENCE)).hasSize(3);
+        assertThat(givenUp(Duration.ZERO)).isEmpty();
+        table.io().deleteFile(data.location());
+        assertThat(givenUp(Duration.ZERO)).hasSize(3);
+    }
+
+    @Test
+    void aPromotionWithoutConsentNamesTheCommitAndLeavesNothingThatCanStart() throws IOException {
+        Table table = CATALOG.createTable(name, Lake.SCHEMA);
+        table.io().deleteFile(append(table).location());
+        awaitArchive();
+
+        Operator.Result refused = waybill("standby", "promote", "--old-cluster-stopped", "--config", settings);
+
+        assertThat(refused.error()).contains("--accept-loss");
+        assertThat(refused.out())
+                .contains(name + " ", " " + table.currentSnapshot().snapshotId() + " ");
+        assertThat(dir.resolve("west/identity")).doesNotExist();
+        assertThat(dir.resolve("warehouse/_waybill/marks/replaced")).doesNotExist();
+    }
+
+    private List<String> givenUp(Duration patience) throws IOException {
+        awaitArchive();
+        try (Standby standby = new Standby(NodeConfig.load(settings, Map.of()), dir.resolve("west"), patience)) {
+            JsonNode report = standby.dryRun(_ -> {}).json();
+            return report.get("given-up")
+                    .valueStream()
+                    .filter(change -> change.path("name").asText().startsWith(name.name()))
+                    .map(change -> change.get("operation").asText() + " "
+                            + change.get("why").asText())
+                    .toList();
+        }
+    }
+
+    /** A drop is confirmed only once the archive has it. */
+    private static void awaitArchive() {
+        TableIdentifier passing = newName();
+        CATALOG.createTable(passing, Lake.SCHEMA);
+        CATALOG.dropTable(passing, false);
+    }
+
+    private static DataFile append(Table table) {
+        DataFile file = Lake.file(table);
+        table.newFastAppend().appendFile(file).commit();
+        return file;
+    }
+
+    private static String metadataFileOf(Table table) {
+        return ((BaseTable) table).operations().current().metadataFileLocation();
+    }
+
+    private static TableIdentifier newName() {
+        return TableIdentifier.of("db", "t" + UUID.randomUUID().toString().substring(0, 8));
+    }
+
+    private static Path settings(String region) throws IOException {
+        return Files.writeString(dir.resolve(region + ".properties"), """
+                node.id=n1
+                members=n1=127.0.0.1:%d:%d
+                data.dir=%s
+                warehouse=%s
+                """.formatted(
+                        PORTS.http(1), PORTS.raft(1), dir.resolve(region), dir.resolve("warehouse")));
+    }
+}

@@ -1,0 +1,188 @@
+package io.waybill.ledger.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.waybill.ledger.Command;
+import io.waybill.ledger.Condition;
+import io.waybill.ledger.Edit;
+import io.waybill.ledger.KeyTag;
+import io.waybill.ledger.Rows;
+import io.waybill.ledger.Verdict;
+import io.waybill.ledger.store.Backlog.Pending;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BacklogTest {
+    private static final long NOW = 1_800_000_000_000L;
+
+    private final List<Pending> arrived = new ArrayList<>();
+    private long index;
+
+    @TempDir
+    Path dir;
+
+    @Test
+    void theStoreIsAlwaysWhatTheLogWouldHaveMadeWithoutThePendingCommands() {
+        IntStream.range(0, 200).forEach(seed -> runAtRandom(new Random(seed), "seed " + seed));
+    }
+
+    @Test
+    void aCommandWaitsOnlyForThoseThatWroteWhatItTouches() {
+        Replica store = Replica.inMemory();
+        Backlog backlog = backlogOf(store);
+        Command stuck = command(List.of(new Condition.Absent(bytes("grant"))), put(rowOf(1, "head")));
+        Command sameTable = command(List.of(), new Edit.Note(rowOf(1, "file"), bytes("")));
+        Command transaction = command(List.of(), put(rowOf(1, "other")), put(rowOf(2, "head")));
+        Command afterIt = command(List.of(), put(rowOf(2, "other")));
+        Command otherTable = command(List.of(), put(rowOf(3, "head")));
+        Command revocation = command(List.of(), put(bytes("grant")));
+        Stream.of(stuck, sameTable, transaction, afterIt, otherTable, revocation)
+                .forEach(command -> backlog.decide(entryOf(command)));
+
+        arrived.stream().skip(1).forEach(backlog::release);
+        backlog.apply();
+
+        assertThat(backlog.pending()).containsExactlyElementsOf(arrived.subList(0, 4));
+        assertThat(contentOf(store.rows())).containsOnlyKeys(hex(rowOf(3, "head")), hex(bytes("grant")));
+    }
+
+    @Test
+    void aDamagedFileOfPendingCommandsIsRefused() throws IOException {
+        Backlog backlog = backlogOf(Replica.inMemory());
+        backlog.decide(entryOf(command(List.of(), put(bytes("row")))));
+        Path file = dir.resolve("pending");
+        backlog.save(file);
+        byte[] content = Files.readAllBytes(file);
+        content[content.length / 2] ^= 1;
+        Files.write(file, content);
+
+        assertThatThrownBy(() -> backlogOf(Replica.inMemory()).load(file)).isInstanceOf(DamageException.class);
+    }
+
+    private void runAtRandom(Random random, String seed) {
+        Replica cluster = Replica.inMemory();
+        Replica store = Replica.inMemory();
+        arrived.clear();
+        Backlog backlog = backlogOf(store);
+        List<Command> applied = new ArrayList<>();
+        for (int step = 0; step < 60; step++) {
+            Command command = draw(random, step);
+            List<Entry> entry = entryOf(command);
+            if (cluster.apply(entry).getFirst() instanceof Verdict.Applied) {
+                applied.add(command);
+            }
+            backlog.decide(entry);
+            while (!arrived.isEmpty() && random.nextInt(5) < 2) {
+                backlog.release(arrived.remove(random.nextInt(arrived.size())));
+            }
+            backlog.apply();
+            if (step == 30) {
+                backlog.save(dir.resolve("pending"));
+                arrived.clear();
+                backlog = backlogOf(store);
+                backlog.load(dir.resolve("pending"));
+            }
+            assertThat(contentOf(backlog.decidedRows())).as(seed).isEqualTo(contentOf(cluster.rows()));
+            assertIsTheLogWithout(backlog, applied, store, seed);
+        }
+        arrived.forEach(backlog::release);
+        backlog.apply();
+        assertThat(backlog.pending()).as(seed).isEmpty();
+        assertThat(backlog.bytes()).as(seed).isZero();
+        assertThat(store.digest().join().hash())
+                .as(seed)
+                .isEqualTo(cluster.digest().join().hash());
+    }
+
+    private void assertIsTheLogWithout(Backlog backlog, List<Command> applied, Replica store, String seed) {
+        Set<Long> pending = backlog.pending().stream()
+                .map(it -> it.command().claim().fingerprint())
+                .collect(Collectors.toSet());
+        Replica model = Replica.inMemory();
+        for (Command command : applied) {
+            boolean isKept = !pending.contains(command.claim().fingerprint());
+            assertThat(store.record(command.claim().key()) != null).as(seed).isEqualTo(isKept);
+            if (isKept) {
+                assertThat(model.apply(entryOf(command)).getFirst()).as(seed).isInstanceOf(Verdict.Applied.class);
+            }
+        }
+        assertThat(contentOf(store.rows())).as(seed).isEqualTo(contentOf(model.rows()));
+    }
+
+    /** Its fingerprint tells it from the others, with some of which it shares its key. */
+    private static Command draw(Random random, int step) {
+        byte[] value = {(byte) random.nextInt(2)};
+        List<Condition> conditions = Stream.<Condition>generate(() -> switch (random.nextInt(3)) {
+                    case 0 -> new Condition.Absent(keyOf(random));
+                    case 1 -> new Condition.StartsWith(keyOf(random), value);
+                    default -> new Condition.Empty(bytes("a" + random.nextInt(9)), bytes("a" + random.nextInt(9)));
+                })
+                .limit(random.nextInt(2))
+                .toList();
+        List<Edit> edits = Stream.<Edit>generate(() -> switch (random.nextInt(8)) {
+                    case 0 -> new Edit.Delete(keyOf(random));
+                    case 1 -> new Edit.DeleteRange(bytes("a" + random.nextInt(9)), bytes("a" + random.nextInt(9)));
+                    case 2 -> new Edit.Note(keyOf(random), value);
+                    default -> new Edit.Put(keyOf(random), value);
+                })
+                .limit(1 + random.nextInt(2))
+                .toList();
+        UUID key = new UUID(NOW << 16, random.nextInt(150));
+        return new Command(new Command.Claim(key, step, value), conditions, edits);
+    }
+
+    private static byte[] keyOf(Random random) {
+        return random.nextBoolean() ? bytes("a" + random.nextInt(9)) : rowOf(random.nextInt(6), "" + random.nextInt(2));
+    }
+
+    private Backlog backlogOf(Replica store) {
+        return new Backlog(store, (pending, _) -> arrived.add(pending));
+    }
+
+    private List<Entry> entryOf(Command command) {
+        return List.of(new Entry(++index, NOW, ByteBuffer.wrap(Commands.encode(command))));
+    }
+
+    private static Command command(List<Condition> conditions, Edit... edits) {
+        return new Command(null, conditions, List.of(edits));
+    }
+
+    private static Edit put(byte[] key) {
+        return new Edit.Put(key, bytes(""));
+    }
+
+    private static byte[] rowOf(long table, String name) {
+        return KeyTag.TABLE.key().number(table).text(name).pack();
+    }
+
+    private static Map<String, String> contentOf(Rows rows) {
+        Map<String, String> all = new TreeMap<>();
+        rows.scan(new byte[0], new byte[] {-1}, (key, value) -> all.put(hex(key), hex(value)) == null);
+        return all;
+    }
+
+    private static String hex(byte[] bytes) {
+        return HexFormat.of().formatHex(bytes);
+    }
+
+    private static byte[] bytes(String text) {
+        return text.getBytes(UTF_8);
+    }
+}
