@@ -1,5 +1,6 @@
 package io.waybill.catalog;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -10,6 +11,7 @@ import io.waybill.catalog.turns.Writer;
 import io.waybill.tables.memory.SharedCaches;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.apache.iceberg.FileMetadata;
 import org.junit.jupiter.api.BeforeEach;
@@ -192,10 +194,39 @@ class RevalidationsTest extends OnOneTable {
         assertThat(new Statement(lists, 1).commit()).isEqualTo(3);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {100, 2000})
+    void aLongTurnThatIsAbandonedHoldsAppendsForASecondAtMost(int workMillis) {
+        AtomicBoolean hasCleanedUp = new AtomicBoolean();
+        Statement statement = inItsLongTurn(hasCleanedUp);
+        for (int millis = 0; millis < workMillis; millis += 50) {
+            clock.advance(Duration.ofMillis(50));
+        }
+        assertThat(turns.isHeldBy(NAME, statement.writer.client())).isTrue();
+
+        hasCleanedUp.set(true);
+
+        assertThat(abandonTurnBesideAnAppend()).isLessThanOrEqualTo(Duration.ofSeconds(1));
+    }
+
     @Test
-    @ExpectedToFail("A writer that has kept up can still meet a conflict or a burst, and then leaves without a word")
-    void aLongTurnThatIsAbandonedHoldsAppendsForASecondAtMost() {
+    void aTurnIsNotEndedByTheCleanUpOfItsClientsEarlierCommit() {
+        assertThat(inItsLongTurn(new AtomicBoolean(true)).finish()).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail("Nothing shows that a writer has gone if it is killed, or may delete no file")
+    void aLongTurnWhoseWriterLeavesItsFilesHoldsAppendsForASecondAtMost() {
         assertThat(abandonLongTurn(30)).isLessThanOrEqualTo(Duration.ofSeconds(1));
+    }
+
+    private Statement inItsLongTurn(AtomicBoolean hasCleanedUp) {
+        Statement statement = new Statement(30, 1);
+        statement.writer = new Writer(
+                "writer", ++snapshotIds, false, true, false, false, () -> completedFuture(!hasCleanedUp.get()));
+        assertThat(Stream.generate(statement::attempt).limit(2)).containsOnly(false);
+        assertThat(statement.load()).as("has a turn").isTrue();
+        return statement;
     }
 
     @Test
@@ -313,7 +344,7 @@ class RevalidationsTest extends OnOneTable {
 
     /** A model of one commit of Iceberg's Java library, which can land only in a turn. */
     private final class Statement {
-        private final Writer writer = new Writer("writer", ++snapshotIds, false, true);
+        private Writer writer = new Writer("writer", ++snapshotIds, false, true);
         private final long startNanos = clock.nanoTime();
         private final int lists;
         private final int morePerSecond;

@@ -43,6 +43,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import org.apache.iceberg.catalog.TableIdentifier;
@@ -184,13 +185,16 @@ public final class Pipeline {
                 // overtake it, with all that is queued behind it.
                 borrower.borrow(names, timeout.expected(attempt.lanes()));
             }
+            String list =
+                    names.size() == 1 ? commit.changes().getFirst().change().revalidatedList() : null;
             Writer writer = new Writer(
                     commit.caller().client(),
                     commit.changes().getFirst().change().snapshotId(),
                     outlook == Attempt.Outlook.MOVABLE,
-                    names.size() == 1 && commit.changes().getFirst().change().revalidates(),
+                    list != null,
                     names.size() == 1 && commit.changes().getFirst().change().onlyAppends(),
-                    outlook != Attempt.Outlook.MOVABLE && attempt.passesAppends());
+                    outlook != Attempt.Outlook.MOVABLE && attempt.passesAppends(),
+                    list == null ? null : () -> isThere(list));
             try (Turns.Pass pass = turns.pass(names, writer, outlook == Attempt.Outlook.DOOMED);
                     Step step = attempt.step()) {
                 attempts.add(step);
@@ -335,6 +339,14 @@ public final class Pipeline {
         }
         step.join(lane, tip, table);
         return () -> step.propose(ledger, null, null) instanceof Verdict.Applied ? table : null;
+    }
+
+    private CompletableFuture<Boolean> isThere(String file) {
+        AtomicBoolean isMissing = new AtomicBoolean();
+        return warehouse
+                .parallel()
+                .start(() -> isMissing.set(warehouse.lacks(file)))
+                .thenApply(_ -> !isMissing.get());
     }
 
     /** Once the key is decided no other attempt can land, not even a delayed copy, so their files can go. */

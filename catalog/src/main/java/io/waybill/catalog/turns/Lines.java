@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,8 @@ final class Lines {
 
     /** A writer leaves a line which has had no turn for so long. */
     static final Duration PATIENCE = Duration.ofSeconds(4);
+
+    private static final Duration BETWEEN_LOOKS = Duration.ofMillis(250);
 
     private static final CompletableFuture<Void> NOW = CompletableFuture.completedFuture(null);
 
@@ -259,16 +262,43 @@ final class Lines {
         turn.startNanos = platform.nanoTime();
         turn.costsIfLapsed = usable;
         lapseLater(table, line, turn);
+        if (usable && turn.wish.length.compareTo(Pace.LONGEST_SHORT) > 0) {
+            watch(table, line, turn, turn.startNanos, false);
+        }
     }
 
     private void lapseLater(TableIdentifier table, Line line, Turn turn) {
-        startTimer(turn, turn.wish.length, () -> {
-            // Of the strict commits that waited only one could have landed, and it does so now.
-            if (turn.costsIfLapsed && line.heldAppends() > 0) {
-                addLapse(table, turn.wish.kind, turn.wish.length);
+        startTimer(turn, turn.wish.length, () -> lapse(table, line, turn, turn.wish.length));
+    }
+
+    /**
+     * Ends a long turn whose writer has found a conflict and left, which it does without a request. If its trace was gone
+     * from the start, the turn is for another commit of the same client.
+     */
+    private synchronized void watch(TableIdentifier table, Line line, Turn turn, long startNanos, boolean wasThere) {
+        Writer.Trace trace = turn.wish.holder.trace();
+        BooleanSupplier isRunning = () -> line.current == turn && turn.startNanos == startNanos;
+        if (trace == null || !isRunning.getAsBoolean()) {
+            return;
+        }
+        var _ = trace.isThere().thenAccept(isThere -> {
+            synchronized (this) {
+                if (isThere) {
+                    var _ = platform.after(BETWEEN_LOOKS).thenRun(() -> watch(table, line, turn, startNanos, true));
+                } else if (wasThere && isRunning.getAsBoolean()) {
+                    turn.stopTimer();
+                    lapse(table, line, turn, Duration.ofNanos(platform.nanoTime() - startNanos));
+                }
             }
-            reopen(table, line);
         });
+    }
+
+    private void lapse(TableIdentifier table, Line line, Turn turn, Duration stall) {
+        // Of the strict commits that waited only one could have landed, and it does so now.
+        if (turn.costsIfLapsed && line.heldAppends() > 0) {
+            addLapse(table, turn.wish.kind, stall);
+        }
+        reopen(table, line);
     }
 
     private void reopen(TableIdentifier table, Line line) {

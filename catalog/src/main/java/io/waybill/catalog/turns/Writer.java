@@ -1,6 +1,7 @@
 package io.waybill.catalog.turns;
 
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param revalidates whether a retry keeps that id, and may read each snapshot that has landed since its start
  * @param appends whether it does nothing but append
  * @param passesAppends whether it would be rebased past appends but not past everything, as at snapshot isolation
+ * @param trace null unless it leaves one that it removes when it gives up
  */
 public record Writer(
         String client,
@@ -19,7 +21,23 @@ public record Writer(
         boolean movable,
         boolean revalidates,
         boolean appends,
-        boolean passesAppends) {
+        boolean passesAppends,
+        @Nullable Trace trace) {
+    /** A lost attempt's manifest list. Iceberg's Java library keeps it while it retries, and deletes it at its end. */
+    public interface Trace {
+        CompletableFuture<Boolean> isThere();
+    }
+
+    Writer(
+            String client,
+            @Nullable Long snapshotId,
+            boolean movable,
+            boolean revalidates,
+            boolean appends,
+            boolean passesAppends) {
+        this(client, snapshotId, movable, revalidates, appends, passesAppends, null);
+    }
+
     /** One whose turn holds up every other commit, and that every turn holds up. */
     public Writer(String client, @Nullable Long snapshotId, boolean movable, boolean revalidates) {
         this(client, snapshotId, movable, revalidates, false, false);
@@ -36,7 +54,7 @@ public record Writer(
     }
 
     Writer onAnyConnection() {
-        return new Writer(hostOf(client), snapshotId, movable, revalidates, appends, passesAppends);
+        return new Writer(hostOf(client), snapshotId, movable, revalidates, appends, passesAppends, trace);
     }
 
     /** Such writers cannot spoil each other's turns, so they have theirs together. */

@@ -38,9 +38,12 @@ public interface Change {
         return false;
     }
 
-    /** Whether a retry keeps that snapshot's id, and may read storage for each snapshot that has landed since its start. */
-    default boolean revalidates() {
-        return false;
+    /**
+     * That snapshot's list, if a retry keeps its id and may read storage for each snapshot that has landed since its start.
+     * Otherwise null.
+     */
+    default @Nullable String revalidatedList() {
+        return null;
     }
 
     /** The snapshots that it adds, in order. */

@@ -177,9 +177,10 @@ public final class StandardCommit implements Change {
     }
 
     @Override
-    public boolean revalidates() {
-        return !sent.isEmpty()
-                && WriteKind.mayReadEachSnapshot(sent.firstEntry().getValue().sent());
+    public @Nullable String revalidatedList() {
+        SnapshotInfo first =
+                sent.isEmpty() ? null : sent.firstEntry().getValue().sent();
+        return first != null && WriteKind.mayReadEachSnapshot(first) ? first.manifestList() : null;
     }
 
     @Override
