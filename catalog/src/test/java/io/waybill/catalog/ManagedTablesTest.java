@@ -765,6 +765,30 @@ class ManagedTablesTest {
     }
 
     @Test
+    void soDoTheListsOfItsEarlierAttemptsWhichItsWriterMayNotDelete() {
+        Table table =
+                catalog.create("t", properties(Managed.PROPERTY, "true", NO_MERGES, "true", NO_OVERWRITES, "true"));
+        table.newAppend().appendFile(catalog.newFile(0)).commit();
+        Prepared late = Prepared.of(table, draft -> {
+            AppendFiles append = draft.newFastAppend().deleteWith(_ -> {}).appendFile(catalog.newFile(0));
+            append.apply();
+            append.apply();
+            append.commit();
+        });
+        assertThat(catalog.files)
+                .filteredOn(file -> file.contains("snap-" + late.snapshot().snapshotId()))
+                .hasSize(3);
+        catalog.append("t");
+        assertThat(commit(late)).isEqualTo(200);
+
+        makeDue();
+        sweep(catalog.owner);
+
+        assertThat(Sets.filter(catalog.files, file -> !file.endsWith(".metadata.json")))
+                .isEqualTo(reached());
+    }
+
+    @Test
     void aRebaseInATableThatIsNotManagedHandsTheCollectorNothing() {
         Table table = catalog.create("t", properties(NO_MERGES, "true", NO_OVERWRITES, "true"));
         table.newAppend().appendFile(catalog.newFile(0)).commit();

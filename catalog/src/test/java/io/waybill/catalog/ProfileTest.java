@@ -20,6 +20,7 @@ import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.util.JsonUtil;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One setting gives a table all that many appends need, and whatever is set explicitly wins over it. */
@@ -76,6 +77,26 @@ class ProfileTest {
                 .filteredOn(it -> !it.summary().containsKey("waybill.history.placeholder"))
                 .hasSize(200);
         assertThat(changes(Map.of()).at("/sizes/snapshots").asInt()).isEqualTo(212);
+    }
+
+    /** Iceberg 1.11, which Trino has, would read the list of each snapshot in the reply that is new to it. */
+    @ParameterizedTest
+    @CsvSource({"trino_query_id, 210, 1", "trino_query_id, 150, 151", "spark.app.id, 210, 211"})
+    void onABusyTableTheReplyToTrinosCommitHasOnlyTheSnapshotsOfRefs(String label, int rivals, int shown) {
+        catalog.create("t", STREAMING);
+        for (int i = 0; i < rivals; i++) {
+            catalog.append("t");
+        }
+        Prepared insert =
+                Prepared.append(catalog.table("t", "engine"), Map.of(label, "1"), List.of(catalog.newFile(0)));
+
+        TableMetadata reply = TestCatalog.metadata(
+                catalog.send(Operation.COMMIT_TABLE, "t", insert.request().toString()));
+
+        assertThat(reply.snapshots()).hasSize(shown);
+        assertThat(reply.currentSnapshot().snapshotId())
+                .isEqualTo(insert.snapshot().snapshotId());
+        assertThat(catalog.load("t").snapshots()).hasSize(rivals + 1);
     }
 
     @Test

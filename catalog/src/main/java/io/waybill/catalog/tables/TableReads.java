@@ -36,6 +36,7 @@ import io.waybill.tables.Receipt;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.cleanup.ExpiredLists;
 import io.waybill.tables.commit.compat.Sender;
+import io.waybill.tables.commit.rebase.WriteKind;
 import io.waybill.tables.files.Warehouse;
 import io.waybill.tables.gzip.ExtendedObject;
 import io.waybill.tables.gzip.Segment;
@@ -52,9 +53,11 @@ import io.waybill.tables.state.MetadataJson;
 import io.waybill.tables.state.Overlay;
 import io.waybill.tables.state.Profile;
 import io.waybill.tables.state.ShownProperties;
+import io.waybill.tables.state.SnapshotInfo;
 import io.waybill.tables.state.Superseded;
 import io.waybill.tables.state.TableState;
 import io.waybill.tables.state.Uncollected;
+import io.waybill.tables.state.Window;
 import io.waybill.tables.state.WindowRule;
 import java.util.List;
 import java.util.Locale;
@@ -354,7 +357,7 @@ public final class TableReads {
             throw Refusal.alreadyCommitted("The commit landed in a table that has since been dropped", receipt);
         }
         if (table.head().version() == receipt.version() && table.head().file() != null) {
-            return show(request, table);
+            return show(request, table, wouldReadEveryRival(table, receipt));
         }
         for (String location : Sets.newLinkedHashSet(
                 Iterables.concat(MetadataFiles.candidates(ledger.rows(), table.definition(), receipt), named))) {
@@ -372,7 +375,7 @@ public final class TableReads {
             throw Refusal.alreadyCommitted(
                     "Its own version has no file, and the caller may not read a later one", receipt);
         }
-        return show(request, later);
+        return show(request, later, false);
     }
 
     private boolean namesMissingLists(byte[] file, TableState now) {
@@ -459,10 +462,23 @@ public final class TableReads {
         return tableId;
     }
 
-    private Reply show(Request commit, TableState table) {
+    /**
+     * Trino commits in a transaction, after which Iceberg 1.11 reads the list of every snapshot that has come since it began,
+     * one by one. On a busy table that takes longer than the statement did. It stops at the first that the reply lacks, and
+     * Trino then drops the table. See journal/bugs/trino-reads-every-rival.md.
+     */
+    private boolean wouldReadEveryRival(TableState table, Receipt receipt) {
+        Window window = table.head().window();
+        SnapshotInfo own = window != null && window.isWidenedByAge() && receipt.hasSnapshot()
+                ? table.lineage(ledger.rows()).snapshot(receipt.snapshotId())
+                : null;
+        return own != null && WriteKind.isTrinos(own.summary());
+    }
+
+    private Reply show(Request commit, TableState table, boolean refsOnly) {
         ShownProperties properties = shownAfter(commit, table);
-        return show(
-                table, properties, new Showing(tagOf(table, false, false, properties), false, false, commit.sender()));
+        String tag = tagOf(table, refsOnly, false, properties);
+        return show(table, properties, new Showing(tag, refsOnly, false, commit.sender()));
     }
 
     /** A table that has left is no longer the catalog's to steer. */

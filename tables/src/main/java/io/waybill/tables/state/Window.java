@@ -18,6 +18,11 @@ public record Window(WindowRule rule, long first, long staleAtMillis, Sinks.Hold
         return snapshot.ordinal() < first;
     }
 
+    /** Whether the table is so busy that it shows more snapshots than the rule's number. */
+    public boolean isWidenedByAge() {
+        return staleAtMillis != 0;
+    }
+
     public boolean isStale(long nowMillis) {
         return staleAtMillis != 0 && nowMillis >= staleAtMillis;
     }

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Streams;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.commit.Addition;
 import io.waybill.tables.commit.AppendOnly;
@@ -575,7 +576,7 @@ public final class SentSnapshot {
     }
 
     /**
-     * Its list, and those of its manifests that it lands without. Only names show that a file was made for this commit
+     * Its list and its earlier attempts', and those of its manifests that it lands without. Only names show that a file was made for this commit
      * alone, whereas an application may hold any other for a later one.
      */
     private List<String> replacedBy(ManifestRebaser.Result content, Delta read) {
@@ -588,7 +589,8 @@ public final class SentSnapshot {
         Stream<String> unused = Delta.without(Delta.without(written, content.created()), content.kept()).stream()
                 .map(Manifest::path)
                 .filter(path -> path.startsWith(name.manifestPrefix()));
-        return Stream.concat(Stream.of(sent.manifestList()), unused).toList();
+        return Streams.concat(Stream.of(sent.manifestList()), name.ofEarlierAttempts(sent.id()), unused)
+                .toList();
     }
 
     /** What it and its ancestors in the request change, as far as they have been read. */

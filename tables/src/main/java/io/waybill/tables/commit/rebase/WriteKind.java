@@ -113,7 +113,7 @@ public enum WriteKind {
         return summary.containsKey("spark.app.id");
     }
 
-    private static boolean isTrinos(Map<String, String> summary) {
+    public static boolean isTrinos(Map<String, String> summary) {
         return summary.containsKey("trino_query_id");
     }
 
