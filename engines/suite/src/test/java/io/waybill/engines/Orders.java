@@ -19,6 +19,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
@@ -70,11 +71,15 @@ final class Orders implements AutoCloseable {
     }
 
     void append(LongConsumer onCommit) {
+        append(table.newAppend(), onCommit);
+    }
+
+    void append(AppendFiles update, LongConsumer onCommit) {
         long first = files.getAndIncrement() * ROWS_PER_FILE;
         try {
             DataFile file = write(first);
             long start = System.nanoTime();
-            table.newAppend().appendFile(file).commit();
+            update.appendFile(file).commit();
             onCommit.accept(NANOSECONDS.toMillis(System.nanoTime() - start));
             for (long id = first; id < first + ROWS_PER_FILE; id++) {
                 model.put(id, 0);

@@ -42,12 +42,12 @@ final class Statements {
         boolean mayBeCached = label.startsWith("spark") && before > 0 && start - lastEndNanos < SPARKS_CACHE.toNanos();
         List<Long> ids = orders.draw(partition, mayBeCached ? before : appendsAtLastStart, random);
         String list = ids.stream().map(Object::toString).collect(joining(", "));
-        String source = "SELECT id + nap(%d) AS id FROM (%s) ids"
-                .formatted(
-                        random.nextLong(longestNap.toMillis() + 1) / ids.size(),
-                        label.startsWith("spark")
-                                ? "SELECT explode(array(%s)) AS id FROM range(0, 1, 1, 1)".formatted(list)
-                                : "SELECT id FROM UNNEST(ARRAY[%s]) u(id)".formatted(list));
+        long nap = random.nextLong(longestNap.toMillis() + 1);
+        String source = label.startsWith("spark")
+                ? "SELECT id + nap(%d, '%d') AS id FROM (SELECT explode(array(%s)) AS id FROM range(0, 1, 1, 1)) ids"
+                        .formatted(nap, start, list)
+                : "SELECT id + nap(%d) AS id FROM (SELECT id FROM UNNEST(ARRAY[%s]) u(id)) ids"
+                        .formatted(nap / ids.size(), list);
         boolean merges = random.nextBoolean();
         String statement = merges
                 ? "MERGE INTO %s t USING (%s) s ON t.part = %d AND t.id IN (%s) AND t.id = s.id WHEN MATCHED THEN UPDATE SET revision = t.revision + 1"

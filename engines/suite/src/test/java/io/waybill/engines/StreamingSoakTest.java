@@ -1,12 +1,15 @@
 package io.waybill.engines;
 
+import static java.util.stream.Collectors.collectingAndThen;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.summarizingLong;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
-import com.google.common.collect.Streams;
 import com.google.common.math.Quantiles;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.waybill.cli.LocalCluster;
@@ -26,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -170,8 +174,9 @@ class StreamingSoakTest {
                 "20000",
                 "history.expire.max-snapshot-age-ms",
                 Long.toString(retention.toMillis()));
-        Orders orders = new Orders(catalog.createTable(name, Orders.SCHEMA, Orders.SPEC, properties));
-        orders.append(_ -> {});
+        Table table = catalog.createTable(name, Orders.SCHEMA, Orders.SPEC, properties);
+        Orders orders = new Orders(table);
+        orders.append(HISTORY > 0 ? table.newAppend().stageOnly() : table.newAppend(), _ -> {});
         if (HISTORY > 0) {
             LongHistories.restoreWith(cluster, Map.of(name, HISTORY));
         }
@@ -206,13 +211,28 @@ class StreamingSoakTest {
         trino.run("SELECT count(*) FROM waybill.%s WHERE part = 3 AND customer = 500".formatted(name));
         long millis = (System.nanoTime() - start) / 1_000_000;
         note("query ms", millis);
-        var sizes = Streams.stream(((SupportsPrefixOperations) table.io()).listPrefix(table.location() + "/"))
-                .mapToLong(FileInfo::size)
-                .summaryStatistics();
-        note("objects", sizes.getCount());
-        note("stored MB", sizes.getSum() / 1_000_000);
-        say("%d live files, a query of %d ms, %d objects of %d MB"
-                .formatted(files, millis, sizes.getCount(), sizes.getSum() / 1_000_000));
+        List<FileInfo> stored =
+                Lists.newArrayList(((SupportsPrefixOperations) table.io()).listPrefix(table.location() + "/"));
+        long megabytes = stored.stream().mapToLong(FileInfo::size).sum() / 1_000_000;
+        note("objects", stored.size());
+        note("stored MB", megabytes);
+        Map<String, String> kinds = stored.stream()
+                .collect(groupingBy(
+                        StreamingSoakTest::kindOf,
+                        TreeMap::new,
+                        collectingAndThen(
+                                summarizingLong(FileInfo::size),
+                                it -> "%d/%d".formatted(it.getCount(), it.getSum() / 1_000_000))));
+        say("%d live files, a query of %d ms, %d objects of %d MB: %s"
+                .formatted(files, millis, stored.size(), megabytes, kinds));
+    }
+
+    private static String kindOf(FileInfo file) {
+        String name = file.location();
+        if (name.endsWith(".avro")) {
+            return name.contains("/snap-") ? "lists" : "manifests";
+        }
+        return name.contains(".metadata.json") ? "metadata files" : "data";
     }
 
     private void killInTurn(TableIdentifier name) {

@@ -15,6 +15,7 @@ import io.waybill.tables.files.Parallel;
 import io.waybill.tables.files.Uploads;
 import io.waybill.tables.files.Warehouse;
 import io.waybill.tables.state.Draft;
+import io.waybill.tables.state.ListKind;
 import io.waybill.tables.state.Overlay;
 import io.waybill.tables.state.SnapshotInfo;
 import io.waybill.tables.state.TableState;
@@ -28,7 +29,10 @@ import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.inmemory.InMemoryFileIO;
 
-/** Gives tables of one snapshot the rows that many appends would have left, far faster than a cluster could. All share its manifest list. */
+/**
+ * Gives tables of one snapshot the rows that many appends would have left, far faster than a cluster could. All share its
+ * manifest list. Main's log never goes back in time, so only a staged one gives a history that is dated in the past.
+ */
 public final class LongHistories {
     private static final int APPENDS_PER_COMMAND = 1000;
 
@@ -71,7 +75,9 @@ public final class LongHistories {
     /** The snapshots are 16 ms apart, and the last is a minute old. */
     private void fill(TableIdentifier name, int snapshots) {
         long id = Names.tableId(store.rows().get(Names.key(name)));
-        SnapshotInfo model = TableState.read(reads, id, null).heads().getFirst();
+        TableState first = TableState.read(reads, id, null);
+        SnapshotInfo model =
+                SnapshotInfo.of(first.list(ListKind.SNAPSHOTS).stream().toList().getFirst());
         long start = store.timeMillis() - 60_000 - 16L * snapshots;
         for (int done = 0; done < snapshots; done += APPENDS_PER_COMMAND) {
             TableState table = TableState.read(reads, id, null);
@@ -79,6 +85,9 @@ public final class LongHistories {
             for (int n = done; n < Math.min(snapshots, done + APPENDS_PER_COMMAND); n++) {
                 Draft draft = new Draft(id, table, rows, random.nextLong(1L << 49), start + 16L * n);
                 append(draft, model);
+                if (n == 0 && first.refs().isEmpty()) {
+                    draft.removeSnapshots(List.of(model.id()));
+                }
                 table = draft.finish(false, none);
             }
             byte[] command = Commands.encode(
