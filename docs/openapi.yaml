@@ -332,6 +332,7 @@ paths:
               properties:
                 id: { type: string, minLength: 1, maxLength: 200 }
                 duration-ms: { type: integer, format: int64, minimum: 0, maximum: 86400000, description: 0 ends the pause. }
+                present-files-only: { type: boolean, description: 'Lets upkeep compact the files that come later, which a statement that has begun cannot need.' }
       responses:
         '204': { description: It is in force. }
         '404': { $ref: '#/components/responses/Refused' }
@@ -390,7 +391,10 @@ paths:
               properties:
                 worker: { type: string, minLength: 1, maxLength: 200 }
                 progress: { type: string }
-                turn: { type: object, description: Says that it could commit at once., properties: { moves-settled: { type: boolean }, insists: { type: boolean } } }
+                turn:
+                  type: object
+                  description: Says that it could commit at once. With `oldest-file`, it asks for a minor turn, to remove only files from that sequence number on.
+                  properties: { moves-settled: { type: boolean }, insists: { type: boolean }, oldest-file: { type: integer, format: int64 } }
       responses:
         '200':
           description: Only `enabled` is given if the table does not ask for upkeep.
@@ -402,7 +406,8 @@ paths:
                   enabled: { type: boolean }
                   waits-for: { type: string, enum: [none, worker, pause, statement, spacing], description: 'With `worker`, another has the lease. With `none`, a worker that asked has its turn.' }
                   yield-ms: { type: integer, format: int64, description: The table's `waybill.upkeep.yield-ms` in force. }
-                  spacing-ms: { type: integer, format: int64, description: The least time until the next turn. }
+                  spacing-ms: { type: integer, format: int64, description: The least time until the next full turn. }
+                  seen-through: { type: integer, format: int64, description: A minor turn is for files with higher sequence numbers. }
                   pause-ms: { type: integer, format: int64, description: The time until the last pause lapses. }
                   may-move-settled: { type: boolean, description: Whether a round may take files that have been compacted before. }
                   erase-through: { type: integer, format: int64, description: The sequence number of an erasure that waits for upkeep. }

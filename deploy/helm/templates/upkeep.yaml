@@ -50,6 +50,7 @@ spec:
           {{- end }}
           env:
             - {name: JAVA_OPTS, value: -Xms32m -XX:MaxRAMPercentage=70}
+            - {name: WAYBILL_UPKEEP_METRICS, value: "0.0.0.0:{{ .Values.ports.http }}"}
             - {name: WAYBILL_URI, value: {{ join "," $nodes | quote }}}
             - {name: WAYBILL_CA, value: /etc/waybill/ca.crt}
             {{- if .Values.upkeep.credentialSecret }}
@@ -63,4 +64,6 @@ spec:
             - name: WAYBILL_CREDENTIAL
               value: admin:$(ADMIN_SECRET)
             {{- end }}
+          ports:
+            - {name: metrics, containerPort: {{ .Values.ports.http }}}
           args: [upkeep]

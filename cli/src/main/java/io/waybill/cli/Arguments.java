@@ -1,7 +1,9 @@
 package io.waybill.cli;
 
+import com.google.common.net.HostAndPort;
 import com.google.common.primitives.Ints;
 import io.waybill.protocol.Keys;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.util.UUID;
@@ -25,6 +27,17 @@ public final class Arguments {
         @Override
         public Integer convert(String text) {
             return wholeNumber(text, 0);
+        }
+    }
+
+    public static final class Address implements ITypeConverter<InetSocketAddress> {
+        @Override
+        public InetSocketAddress convert(String text) {
+            HostAndPort address = HostAndPort.fromString(text);
+            if (!address.hasPort()) {
+                throw new TypeConversionException("'" + text + "' is not HOST:PORT");
+            }
+            return new InetSocketAddress(address.getHost(), address.getPort());
         }
     }
 

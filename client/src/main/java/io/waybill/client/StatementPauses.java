@@ -68,7 +68,8 @@ final class StatementPauses {
     /** Without its pause a statement is only as likely to land as a stock client's. A reader may not pause at all. */
     private void set(long snapshotId, Duration length) {
         try {
-            new TableUpkeep(table.sender, table.paths, table.name).pause(id.get() + "/" + snapshotId, length);
+            new TableUpkeep(table.sender, table.paths, table.name)
+                    .pauseForStatement(id.get() + "/" + snapshotId, length);
         } catch (RuntimeException e) {
             LOG.info("The upkeep of {} was not paused or resumed. {}", table.name, e.getMessage());
         }

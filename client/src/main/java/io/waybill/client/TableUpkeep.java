@@ -29,17 +29,24 @@ public final class TableUpkeep {
         SPACING
     }
 
+    /** What a worker could commit at once. */
+    public sealed interface Ready {}
+
     /**
-     * That a worker could commit at once.
+     * A round that may remove any file.
      *
      * @param movesSettled whether it has rewritten files that had been compacted before
      * @param insists whether other commits keep overtaking its own, and are to wait for it
      */
-    public record Ready(boolean movesSettled, boolean insists) {}
+    public record Full(boolean movesSettled, boolean insists) implements Ready {}
+
+    /** A round of new files, of which this is the lowest sequence number. */
+    public record Minor(long oldestFile) implements Ready {}
 
     /**
-     * @param spacing how long it is at least until the holder's turn
+     * @param spacing how long it is at least until the holder's next full turn
      * @param pause how long it is until the last pause lapses
+     * @param seenThrough no running statement is taken to have seen a file with a higher sequence number
      * @param eraseThrough the sequence number by which deleted rows are to leave storage, or -1
      */
     public record Lease(
@@ -48,6 +55,7 @@ public final class TableUpkeep {
             Duration spacing,
             Duration pause,
             boolean mayMoveSettled,
+            long seenThrough,
             long eraseThrough) {}
 
     /** That a snapshot has no file with a row that was deleted by a sequence number. */
@@ -64,7 +72,12 @@ public final class TableUpkeep {
 
     /** Keeps upkeep from committing, from this call's return on. A pause replaces an earlier one with its id. */
     public void pause(String id, Duration length) {
-        post("pause", object().put("id", id).put("duration-ms", length.toMillis()));
+        post("pause", pauseOf(id, length));
+    }
+
+    /** Lets it go on with the files that come later, which a statement that has begun cannot need. */
+    void pauseForStatement(String id, Duration length) {
+        post("pause", pauseOf(id, length).put("present-files-only", true));
     }
 
     public void resume(String id) {
@@ -78,8 +91,10 @@ public final class TableUpkeep {
      */
     public @Nullable Lease lease(String worker, String progress, @Nullable Ready ready) {
         ObjectNode body = object().put("worker", worker).put("progress", progress);
-        if (ready != null) {
-            body.putObject("turn").put("moves-settled", ready.movesSettled).put("insists", ready.insists);
+        if (ready instanceof Full full) {
+            body.putObject("turn").put("moves-settled", full.movesSettled).put("insists", full.insists);
+        } else if (ready instanceof Minor minor) {
+            body.putObject("turn").put("oldest-file", minor.oldestFile);
         }
         JsonNode answer = post("lease", body).json();
         return !answer.path("enabled").asBoolean()
@@ -90,6 +105,7 @@ public final class TableUpkeep {
                         Duration.ofMillis(answer.required("spacing-ms").asLong()),
                         Duration.ofMillis(answer.required("pause-ms").asLong()),
                         answer.required("may-move-settled").asBoolean(),
+                        answer.required("seen-through").asLong(),
                         answer.path("erase-through").asLong(-1));
     }
 
@@ -108,6 +124,10 @@ public final class TableUpkeep {
     private Answer post(String endpoint, ObjectNode body) {
         return sender.send(Call.post(path + endpoint, body.toString(), table))
                 .orThrow(ErrorHandlers.tableErrorHandler());
+    }
+
+    private static ObjectNode pauseOf(String id, Duration length) {
+        return object().put("id", id).put("duration-ms", length.toMillis());
     }
 
     private static ObjectNode object() {

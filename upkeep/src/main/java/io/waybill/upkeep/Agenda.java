@@ -44,15 +44,15 @@ final class Agenda implements Closeable {
                 .toList();
     }
 
-    /** Returns false if a warehouse could not be ranked. Errands that are running stay. */
-    boolean rank(Predicate<Errand> isRunning) {
+    /** Returns false if a warehouse could not be ranked. Errands that are in hand stay. */
+    boolean rank(Predicate<Errand> isInHand) {
         List<String> due = settings.client().containsKey(CatalogProperties.WAREHOUSE_LOCATION)
                 ? List.of(OWN)
                 : own.warehousesDueForUpkeep(settings.namespace());
         boolean isWhole = true;
         for (String name : due) {
             try {
-                rank(name, isRunning);
+                rank(name, isInHand);
             } catch (RuntimeException e) {
                 report.accept("The warehouse %s gave no ranking. %s".formatted(name, e.getMessage()));
                 isWhole = false;
@@ -62,7 +62,7 @@ final class Agenda implements Closeable {
             Warehouse warehouse = warehouses.get(name);
             if (warehouse != null
                     && !due.contains(name)
-                    && warehouse.errands.values().stream().noneMatch(isRunning)) {
+                    && warehouse.errands.values().stream().noneMatch(isInHand)) {
                 warehouses.remove(name);
                 close(warehouse);
             }
@@ -78,11 +78,11 @@ final class Agenda implements Closeable {
         }
     }
 
-    private void rank(String name, Predicate<Errand> isRunning) {
+    private void rank(String name, Predicate<Errand> isInHand) {
         Warehouse warehouse = warehouses.computeIfAbsent(name, _ -> new Warehouse(open(name), new LinkedHashMap<>()));
         List<TableIdentifier> due = warehouse.catalog.tablesDueForUpkeep(settings.namespace());
         Set<TableIdentifier> wanted = Set.copyOf(due);
-        warehouse.errands.entrySet().removeIf(it -> !wanted.contains(it.getKey()) && !isRunning.test(it.getValue()));
+        warehouse.errands.entrySet().removeIf(it -> !wanted.contains(it.getKey()) && !isInHand.test(it.getValue()));
         String place = name.equals(OWN) || name.equals(FIRST) ? "" : name + "/";
         for (TableIdentifier table : due) {
             warehouse.errands.computeIfAbsent(

@@ -28,6 +28,7 @@ final class Copy {
     private final Deletes deletes;
     private final Schema read;
     private final Schema written;
+    private final Schema withMaps;
     private final DataWriter<Record> writer;
     private long rows;
     private boolean isWriterBroken;
@@ -39,6 +40,7 @@ final class Copy {
         this.deletes = deletes;
         this.read = read;
         this.written = written;
+        this.withMaps = MapKeys.columnsIn(written);
         this.writer = writer;
     }
 
@@ -88,10 +90,15 @@ final class Copy {
         Predicate<Record> isDeletedByKey = deletes.byKeyIn(task, read);
         long position = 0;
         mayHaveLostBytes = false;
+        boolean hasMaps = !withMaps.columns().isEmpty();
+        Digest dropped = new Digest(written.asStruct(), _ -> {});
         try (CloseableIterable<Record> all = readers.ofTable(task, file, read)) {
             for (Record row : all) {
                 if (input.byPosition().contains(position) || isDeletedByKey.test(row)) {
                     input.dropped().addLong(position);
+                    if (hasMaps) {
+                        dropped.add(row);
+                    }
                 } else {
                     digest.add(row);
                     write(row);
@@ -105,6 +112,10 @@ final class Copy {
         }
         if (mayHaveLostBytes && !Texts.areWellFormed(task.file().format(), file, written, readers.mapping())) {
             throw new LeftAlone("It may have a string that is not UTF-8, which a copy would change");
+        }
+        long entries = digest.mapEntries() + dropped.mapEntries();
+        if (entries > 0 && MapKeys.repeatIn(task.file().format(), file, withMaps, readers.mapping(), entries)) {
+            throw new LeftAlone("It has a map with one key twice, of which a copy would keep only the last");
         }
     }
 

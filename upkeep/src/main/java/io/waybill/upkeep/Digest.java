@@ -19,6 +19,7 @@ final class Digest {
     private final Consumer<Object> onText;
     private long sum;
     private long rows;
+    private long mapEntries;
 
     /** @param onText is shown the value of each column of type string */
     Digest(Types.StructType row, Consumer<Object> onText) {
@@ -34,6 +35,10 @@ final class Digest {
 
     long rows() {
         return rows;
+    }
+
+    long mapEntries() {
+        return mapEntries;
     }
 
     boolean matches(Digest other) {
@@ -60,6 +65,7 @@ final class Digest {
             case MAP -> {
                 Types.MapType map = type.asMapType();
                 for (Map.Entry<?, ?> entry : ((Map<?, ?>) value).entrySet()) {
+                    mapEntries++;
                     hash += mix(hash(map.keyType(), entry.getKey()) * ODD, hash(map.valueType(), entry.getValue()));
                 }
             }

@@ -1,6 +1,7 @@
 package io.waybill.upkeep;
 
-import com.google.common.collect.Comparators;
+import static com.google.common.collect.Comparators.min;
+
 import io.waybill.client.TableUpkeep;
 import io.waybill.client.WaybillCatalog;
 import io.waybill.upkeep.Visit.Outcome;
@@ -16,14 +17,19 @@ final class Errand {
     private static final Duration SHORTEST_REST = Duration.ofSeconds(5);
     private static final Duration LONGEST_REST = Duration.ofMinutes(10);
 
+    private static final Duration LONGEST_MINOR_REST = Duration.ofSeconds(30);
+    private static final Duration BUSY = Duration.ofMinutes(2);
+
     private final WaybillCatalog catalog;
     private final TableIdentifier name;
     private final Consumer<String> report;
     private final Map<String, String> spurned = new ConcurrentHashMap<>();
     private Duration preparation = Duration.ofSeconds(10);
     private Duration rest = SHORTEST_REST;
+    private Duration minorRest = Visit.MINOR_PAUSE;
 
     private volatile long dueNanos = System.nanoTime();
+    private volatile long landedNanos = System.nanoTime() - BUSY.toNanos();
     private volatile boolean isFinished;
     private volatile boolean hasFailed;
 
@@ -41,6 +47,15 @@ final class Errand {
     /** Whether the last visit left nothing that another could do at once. */
     boolean isFinished() {
         return isFinished;
+    }
+
+    Duration overdue() {
+        return Duration.ofNanos(Math.max(0, System.nanoTime() - dueNanos));
+    }
+
+    /** Whether it has lately had work. Just after a round it is in no ranking, and the next may be minutes away. */
+    boolean isBusy() {
+        return System.nanoTime() - landedNanos < BUSY.toNanos();
     }
 
     boolean hasFailed() {
@@ -71,15 +86,13 @@ final class Errand {
         if (terms == null || terms.waitsFor() == TableUpkeep.Wait.WORKER) {
             return SHORTEST_REST;
         }
-        Duration early = terms.spacing().minus(preparation);
-        boolean isPaused = terms.pause().compareTo(longestPause) > 0;
-        if (early.isPositive() || isPaused) {
+        if (terms.pause().compareTo(longestPause) > 0) {
             table.release(worker, null);
-            isFinished = isPaused;
-            return early.isPositive() ? Comparators.min(early, SHORTEST_REST.multipliedBy(3)) : SHORTEST_REST;
+            return SHORTEST_REST;
         }
-        HeldLease lease = new HeldLease(table, worker, report);
-        Visit visit = new Visit(() -> catalog.table(name), lease, terms, resources, spurned);
+        HeldLease lease = new HeldLease(table, worker, terms, report);
+        Visit visit = new Visit(() -> catalog.table(name), lease, preparation, resources, spurned);
+        boolean isEarly = visit.isEarly();
         Outcome outcome;
         try {
             outcome = visit.run();
@@ -91,10 +104,18 @@ final class Errand {
             report.accept(run.outcome() + "; " + run.detail());
         }
         hasFailed = outcome == Outcome.FAILED;
+        if (visit.hasLanded()) {
+            landedNanos = System.nanoTime();
+        }
+        if (isEarly && !hasFailed) {
+            isFinished = false;
+            minorRest = visit.hasLanded() ? Visit.MINOR_PAUSE : min(minorRest.multipliedBy(2), LONGEST_MINOR_REST);
+            return min(minorRest, terms.spacing().minus(preparation));
+        }
         if (!visit.hasLanded()) {
             return restLonger();
         }
-        preparation = visit.preparation().plusSeconds(1);
+        preparation = visit.preparation();
         rest = SHORTEST_REST;
         // An erasure is found complete by the look after its last rewrite.
         isFinished = outcome != Outcome.MORE && terms.eraseThrough() < 0;
@@ -103,7 +124,7 @@ final class Errand {
 
     private Duration restLonger() {
         Duration now = rest;
-        rest = Comparators.min(rest.multipliedBy(2), LONGEST_REST);
+        rest = min(rest.multipliedBy(2), LONGEST_REST);
         return now;
     }
 }

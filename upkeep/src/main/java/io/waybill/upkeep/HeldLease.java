@@ -1,8 +1,9 @@
 package io.waybill.upkeep;
 
 import io.waybill.client.TableUpkeep;
+import io.waybill.client.TableUpkeep.Full;
 import io.waybill.client.TableUpkeep.Lease;
-import io.waybill.client.TableUpkeep.Ready;
+import io.waybill.client.TableUpkeep.Minor;
 import io.waybill.client.TableUpkeep.Wait;
 import java.time.Duration;
 import java.time.Instant;
@@ -33,9 +34,11 @@ final class HeldLease {
     private final String worker;
     private volatile String progress = "planning";
     private boolean isReleased;
+    private volatile Lease terms;
 
     /** @param report is told of the progress of a long visit */
-    HeldLease(TableUpkeep table, String worker, Consumer<String> report) {
+    HeldLease(TableUpkeep table, String worker, Lease terms, Consumer<String> report) {
+        this.terms = terms;
         this.table = table;
         this.worker = worker;
         Thread.ofPlatform().name("lease").daemon().start(() -> keep(report));
@@ -45,13 +48,14 @@ final class HeldLease {
         progress = text;
     }
 
-    Turn awaitTurn(Ready ready, Duration longest) throws InterruptedException {
+    Turn awaitTurn(Full ready, Duration longest) throws InterruptedException {
         Instant limit = Instant.now().plus(longest);
         while (Instant.now().isBefore(limit)) {
             Lease lease = table.lease(worker, progress, ready);
             if (lease == null) {
                 return Turn.NEVER;
             }
+            terms = lease;
             progress = switch (lease.waitsFor()) {
                 case NONE -> "committing";
                 case WORKER -> "waiting for another worker";
@@ -65,6 +69,16 @@ final class HeldLease {
             Thread.sleep(lease.waitsFor() == Wait.SPACING && lease.spacing().compareTo(IDLE) > 0 ? IDLE : EAGER);
         }
         return Turn.NOT_YET;
+    }
+
+    boolean takeTurn(Minor ready) {
+        Lease lease = table.lease(worker, "committing", ready);
+        return lease != null && lease.waitsFor() == Wait.NONE;
+    }
+
+    /** As the owner last gave them. */
+    Lease terms() {
+        return terms;
     }
 
     /** The sequence number of the erasure that now waits for upkeep, or -1. */

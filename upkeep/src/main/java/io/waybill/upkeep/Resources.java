@@ -26,6 +26,7 @@ final class Resources implements AutoCloseable {
     /** What each thread may use for the keys of equality deletes, and again for a row group that it reads. */
     final long share;
 
+    final Meters meters = new Meters();
     final Semaphore files;
     final int filesPerRound;
     final int maxDeleteFiles;

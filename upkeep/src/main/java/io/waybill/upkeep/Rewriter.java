@@ -47,6 +47,8 @@ final class Rewriter {
 
     private static final long BYTES_PER_KEY = 160;
 
+    private static final String MINOR = "minor";
+
     private final Table table;
     private final Schema schema;
     private final Readers readers;
@@ -55,7 +57,7 @@ final class Rewriter {
     private final long memory;
 
     /** @param memory the bytes that a group may take for the keys of its equality deletes, and again for a row group */
-    Rewriter(Table table, Snapshot snapshot, long memory) {
+    Rewriter(Table table, Snapshot snapshot, long memory, boolean isMinor) {
         if (table.properties().containsKey(TableProperties.ENCRYPTION_TABLE_KEY)) {
             throw new LeftAlone("The table is encrypted");
         }
@@ -65,7 +67,9 @@ final class Rewriter {
                 snapshot.firstRowId() == null ? table.schema() : MetadataColumns.schemaWithRowLineage(table.schema());
         String mapped = table.properties().get(TableProperties.DEFAULT_NAME_MAPPING);
         this.readers = new Readers(mapped == null ? null : NameMappingParser.fromJson(mapped));
-        this.names = OutputFileFactory.builderFor(table, 0, 0).build();
+        this.names = OutputFileFactory.builderFor(table, 0, 0)
+                .suffix(isMinor ? MINOR : null)
+                .build();
         String rowGroup = TableProperties.PARQUET_ROW_GROUP_SIZE_BYTES;
         long wanted =
                 Finding.number(table.properties(), rowGroup, TableProperties.PARQUET_ROW_GROUP_SIZE_BYTES_DEFAULT);
@@ -74,6 +78,11 @@ final class Rewriter {
                 .writerProperties(Map.of(rowGroup, Long.toString(Math.min(wanted, memory / 2))))
                 .build();
         this.memory = memory;
+    }
+
+    /** Only its name tells, since upkeep keeps no state. */
+    static boolean isOfMinorRound(DataFile file) {
+        return file.location().endsWith("-" + file.format().addExtension(MINOR));
     }
 
     /** Nothing can be written in a spec whose column has been dropped. */

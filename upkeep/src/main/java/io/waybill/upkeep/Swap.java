@@ -20,6 +20,7 @@ import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.RewriteFiles;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.util.ContentFileUtil;
 import org.apache.iceberg.util.DeleteFileSet;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.longlong.Roaring64NavigableMap;
@@ -55,8 +56,9 @@ final class Swap {
     /**
      * @param table freshly loaded
      * @param readSequence that of the newest snapshot from which a group was read
+     * @param isMinor whether to leave the delete files that only a look at the whole table can show to be unneeded
      */
-    Swap(Table table, Snapshot head, long readSequence, List<Rewritten> groups) throws IOException {
+    Swap(Table table, Snapshot head, long readSequence, List<Rewritten> groups, boolean isMinor) throws IOException {
         this.table = table;
         this.head = head;
         this.readSequence = readSequence;
@@ -65,7 +67,11 @@ final class Swap {
         Set<String> inputs = new HashSet<>();
         groups.forEach(group ->
                 group.inputs().forEach(it -> inputs.add(it.task().file().location())));
-        Survey.forEachFile(table, head, task -> {
+        if (isMinor) {
+            unneeded.removeIf(file -> !inputs.contains(ContentFileUtil.referencedDataFileLocation(file)));
+        }
+        Table scanned = isMinor || unneeded.isEmpty() ? new NewerFiles(table, Rewritten.oldestInput(groups)) : table;
+        Survey.forEachFile(scanned, head, task -> {
             if (inputs.contains(task.file().location())) {
                 live.put(task.file().location(), task);
             } else {
@@ -123,10 +129,11 @@ final class Swap {
         return tally.plus(new Tally(0, 0, removed.size(), 0, 0, lost.size()));
     }
 
-    private static Tally add(Rewritten group, RewriteFiles rewrite) {
+    private Tally add(Rewritten group, RewriteFiles rewrite) {
         long bytes = 0;
         for (Rewritten.Input input : group.inputs()) {
-            rewrite.deleteFile(input.task().file());
+            // It knows its manifest in the head, so that Iceberg opens no other.
+            rewrite.deleteFile(now(input).file());
             bytes += input.task().length();
         }
         if (group.output() != null) {

@@ -1,8 +1,10 @@
 package io.waybill.upkeep;
 
 import com.google.common.collect.Comparators;
+import com.sun.net.httpserver.HttpServer;
 import io.waybill.client.WaybillCatalog;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
@@ -15,6 +17,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.iceberg.catalog.Namespace;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compacts the tables that ask for upkeep, whenever the catalog finds that they need it. It keeps no state, and each of its
@@ -51,6 +54,7 @@ public final class Upkeep implements AutoCloseable {
     private final Map<Errand, Thread> running = new ConcurrentHashMap<>();
     private final Semaphore ends = new Semaphore(0);
     private long lastRankingNanos;
+    private @Nullable HttpServer metrics;
 
     /** @param report takes a line for each visit, from any thread */
     public Upkeep(Settings settings, String host, Consumer<String> report) {
@@ -58,6 +62,18 @@ public final class Upkeep implements AutoCloseable {
         this.worker = host + "/" + UUID.randomUUID().toString().substring(0, 8);
         this.agenda = new Agenda(settings, report);
         this.resources = new Resources(Runtime.getRuntime().maxMemory(), settings.threads);
+        resources.meters.gauge("tables.in.hand", running::size);
+        resources.meters.gauge(
+                "longest.run.seconds",
+                () -> running.keySet().stream()
+                        .mapToLong(errand -> errand.overdue().toSeconds())
+                        .max()
+                        .orElse(0));
+    }
+
+    /** Serves {@code /metrics} until it is closed. */
+    public void serveMetrics(InetSocketAddress address) throws IOException {
+        metrics = resources.meters.serve(address);
     }
 
     /** Works until its thread is interrupted. */
@@ -86,6 +102,9 @@ public final class Upkeep implements AutoCloseable {
     @Override
     public void close() throws IOException {
         running.values().forEach(Thread::interrupt);
+        if (metrics != null) {
+            metrics.stop(0);
+        }
         resources.close();
         agenda.close();
     }
@@ -94,7 +113,7 @@ public final class Upkeep implements AutoCloseable {
     private Duration tryRanking() {
         long start = System.nanoTime();
         try {
-            var _ = agenda.rank(running::containsKey);
+            var _ = agenda.rank(errand -> running.containsKey(errand) || errand.isBusy());
         } catch (RuntimeException e) {
             report.accept("The catalog gave no ranking. " + e.getMessage());
             return SHORTEST_RANKING_PAUSE.multipliedBy(5);

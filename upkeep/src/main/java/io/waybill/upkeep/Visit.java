@@ -2,12 +2,14 @@ package io.waybill.upkeep;
 
 import static com.google.common.collect.Comparators.max;
 import static io.waybill.client.compaction.Plan.sequenceOf;
+import static io.waybill.upkeep.Rewritten.addedAt;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.base.Throwables;
 import io.waybill.client.TableUpkeep;
-import io.waybill.client.TableUpkeep.Ready;
+import io.waybill.client.TableUpkeep.Full;
+import io.waybill.client.TableUpkeep.Minor;
 import io.waybill.client.compaction.Plan;
 import io.waybill.client.compaction.Survey;
 import io.waybill.client.compaction.Tally;
@@ -24,6 +26,7 @@ import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
@@ -38,7 +41,12 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One round on one table, under its lease: a plan, the rewriting of its groups, a wait for the turn, and one commit. */
+/**
+ * One round on one table, under its lease: a plan, the rewriting of its groups, a wait for the turn, and one commit.
+ *
+ * <p>A <em>minor</em> round takes only tiny files that no running statement has seen, and so needs no wait. They go on while a
+ * full round waits. One whose files a load has seen by the time that it is ready becomes part of a full round.
+ */
 final class Visit {
     private static final Logger LOG = LoggerFactory.getLogger(Visit.class);
 
@@ -46,6 +54,11 @@ final class Visit {
     private static final Duration LONGEST_ROUND = Duration.ofSeconds(60);
 
     private static final Duration SHORTEST_TOP_UP_PAUSE = Duration.ofSeconds(5);
+
+    static final Duration MINOR_PAUSE = Duration.ofSeconds(3);
+
+    /** A minor round looks so many commits back, so that it does not read all of a large table's manifests. */
+    private static final long MINOR_REACH = 10_000;
 
     /** A visit holds memory while it waits. It outlasts a pause of Waybill's client, and all of the owner's patience. */
     private static final Duration USUAL_WAIT = Duration.ofMinutes(20);
@@ -98,21 +111,26 @@ final class Visit {
     private TableUpkeep.@Nullable Erased erased;
     private Outcome outcome = Outcome.IDLE;
     private String reason = "";
-    private Duration preparation = Duration.ZERO;
+    private Duration preparation;
+
+    /** How long it has waited for its turn since it last planned a full round. */
+    private Duration waited = USUAL_WAIT;
 
     /**
      * @param loader gives a new object of the table at each call
+     * @param preparation how long it is likely to take until a full round is ready
      * @param spurned the files that earlier visits could not rewrite, and why. This one adds to them
      */
     Visit(
             Supplier<Table> loader,
             HeldLease lease,
-            TableUpkeep.Lease terms,
+            Duration preparation,
             Resources resources,
             Map<String, String> spurned) {
+        this.preparation = preparation;
         this.loader = loader;
         this.lease = lease;
-        this.terms = terms;
+        this.terms = lease.terms();
         this.resources = resources;
         this.spurned = spurned;
     }
@@ -124,6 +142,7 @@ final class Visit {
         } catch (IOException | RuntimeException e) {
             blame(e);
         }
+        resources.meters.countVisits(outcome, 1);
         return outcome;
     }
 
@@ -138,9 +157,14 @@ final class Visit {
         return tally.dataFilesRemoved() > 0;
     }
 
-    /** How long it took to be ready for its turn. */
+    /** How long it took, or is likely to take, until a full round is ready. */
     Duration preparation() {
         return preparation;
+    }
+
+    /** Whether a full round that began now would be ready before its turn, and so leave the newest files. */
+    boolean isEarly() {
+        return lease.terms().spacing().compareTo(preparation) > 0;
     }
 
     private void rewriteFiles() throws IOException, InterruptedException {
@@ -154,12 +178,44 @@ final class Visit {
         resources.files.acquire(room);
         held = room;
         try {
-            prepare(Survey.of(table, snapshot, rulesFor(table), resources.filesPerRound), start);
-            preparation = Duration.ofNanos(System.nanoTime() - start);
+            if (isEarly()) {
+                runMinorRound(table, snapshot, start);
+            } else {
+                prepare(Survey.of(table, snapshot, rulesFor(table), resources.filesPerRound), start);
+                waited = Duration.ZERO;
+                preparation = Duration.ofNanos(System.nanoTime() - start).plusSeconds(1);
+            }
             commit(table);
         } finally {
             resources.files.release(held);
             discard(table, prepared);
+        }
+    }
+
+    private void runMinorRound(Table table, Snapshot snapshot, long start) throws IOException, InterruptedException {
+        long seen = Math.max(lease.terms().seenThrough(), snapshot.sequenceNumber() - MINOR_REACH);
+        if (seen >= snapshot.sequenceNumber()) {
+            return;
+        }
+        long target = Survey.targetBytes(table);
+        Plan.Rules rules = rulesFor(
+                table,
+                task -> addedAt(task.file()) > seen && !isCompacted(task.file()) && Plan.isTiny(task.length(), target),
+                _ -> false);
+        Survey survey = Survey.of(new NewerFiles(table, seen + 1), snapshot, rules, resources.filesPerRound);
+        if (!isWorthAdding(survey, Finding.FILES_THRESHOLD / 2)) {
+            return;
+        }
+        List<Rewritten> groups = rewrite(table, survey, start, true);
+        boolean isOver = groups.isEmpty()
+                || (lease.takeTurn(new Minor(Rewritten.oldestInput(groups)))
+                        && tryCommit(table, groups, snapshot.sequenceNumber(), true));
+        if (isOver) {
+            survey.plan().groups().stream()
+                    .flatMap(List::stream)
+                    .forEach(task -> taken.remove(task.file().location()));
+        } else {
+            keepForTurn(groups, survey);
         }
     }
 
@@ -170,8 +226,13 @@ final class Visit {
         if (!survey.isWorthwhile() && !hasErasedRows(survey)) {
             survey.recordWhatIsLeft();
         } else if (!survey.plan().groups().isEmpty()) {
-            rewrite(survey, start);
+            keepForTurn(rewrite(survey.table(), survey, start, false), survey);
         }
+    }
+
+    private void keepForTurn(List<Rewritten> groups, Survey survey) {
+        prepared.addAll(groups);
+        readSequence = survey.snapshot().sequenceNumber();
     }
 
     /** An equality delete holds the keys of its rows, so it counts too. */
@@ -224,22 +285,30 @@ final class Visit {
      * writers added, and the others wait for a rare one.
      */
     private Plan.Rules rulesFor(Table table) {
-        long target = Survey.targetBytes(table);
-        return new Plan.Rules(
-                target,
-                MAX_GROUP_FILES,
-                Long.MAX_VALUE,
-                task -> !taken.contains(task.file().location())
-                        && canRewrite(table, task)
-                        && (terms.mayMoveSettled() || terms.eraseThrough() >= 0 || !isSettled(table, task)),
+        boolean mayMoveSettled = lease.terms().mayMoveSettled() || terms.eraseThrough() >= 0;
+        return rulesFor(
+                table,
+                task -> mayMoveSettled || !isSettled(table, task),
                 // It goes by the data file, since a later deletion vector takes over the rows of an earlier one.
                 task -> !task.deletes().isEmpty() && sequenceOf(task.file()) <= terms.eraseThrough());
     }
 
+    private Plan.Rules rulesFor(Table table, Predicate<FileScanTask> mayMove, Predicate<FileScanTask> mustMove) {
+        return new Plan.Rules(
+                Survey.targetBytes(table),
+                MAX_GROUP_FILES,
+                Long.MAX_VALUE,
+                task -> !taken.contains(task.file().location()) && canRewrite(table, task) && mayMove.test(task),
+                mustMove);
+    }
+
     private static boolean isSettled(Table table, FileScanTask task) {
-        Long added = task.file().fileSequenceNumber();
-        return (added != null && added > sequenceOf(task.file()))
+        return (isCompacted(task.file()) && !Rewriter.isOfMinorRound(task.file()))
                 || !Plan.isSmall(task.length(), Survey.targetBytes(table));
+    }
+
+    private static boolean isCompacted(DataFile file) {
+        return addedAt(file) > sequenceOf(file);
     }
 
     private boolean canRewrite(Table table, FileScanTask task) {
@@ -254,12 +323,13 @@ final class Visit {
     }
 
     /** Groups are drawn at random, so that none that fails holds up the rest. */
-    private void rewrite(Survey survey, long start) throws InterruptedException {
-        Rewriter rewriter = new Rewriter(survey.table(), survey.snapshot(), resources.share);
+    private List<Rewritten> rewrite(Table table, Survey survey, long start, boolean isMinor)
+            throws InterruptedException {
+        Rewriter rewriter = new Rewriter(table, survey.snapshot(), resources.share, isMinor);
+        List<Rewritten> rewritten = new ArrayList<>();
         List<List<FileScanTask>> groups = new ArrayList<>(survey.plan().groups());
         Collections.shuffle(groups);
-        readSequence = survey.snapshot().sequenceNumber();
-        int files = groups.stream().mapToInt(List::size).sum();
+        int files = survey.plan().files();
         AtomicInteger done = new AtomicInteger();
         Runnable onFile = () ->
                 lease.progress("rewritten %d of %d files".formatted(Math.min(files, done.incrementAndGet()), files));
@@ -271,7 +341,7 @@ final class Visit {
                 List<FileScanTask> group = groups.get(begun++);
                 for (FileScanTask task : group) {
                     taken.add(task.file().location());
-                    movesSettled |= isSettled(survey.table(), task);
+                    movesSettled |= isSettled(table, task);
                 }
                 var _ = work.submit(() -> rewriter.rewrite(group, onFile, this::spurn));
             }
@@ -279,12 +349,13 @@ final class Visit {
                 break;
             }
             try {
-                Stream.ofNullable(work.take().get()).forEach(prepared::add);
+                Stream.ofNullable(work.take().get()).forEach(rewritten::add);
             } catch (ExecutionException e) {
                 blame(requireNonNull(e.getCause()));
             }
         }
         end(begun == groups.size() && survey.isWhole() ? Outcome.DONE : Outcome.MORE, "");
+        return rewritten;
     }
 
     private static boolean isLate(long start) {
@@ -292,15 +363,23 @@ final class Visit {
     }
 
     private void commit(Table planned) throws IOException, InterruptedException {
-        Duration statement = terms.longestStatement();
-        Duration topUpPause =
-                max(SHORTEST_TOP_UP_PAUSE, statement.multipliedBy(2).dividedBy(3));
-        Duration longest = max(USUAL_WAIT, statement.multipliedBy(STATEMENTS_PER_WAIT));
+        Duration longest = max(USUAL_WAIT, terms.longestStatement().multipliedBy(STATEMENTS_PER_WAIT));
         long start = System.nanoTime();
         for (int tries = 0; !prepared.isEmpty(); ) {
             giveBackRoom();
-            switch (lease.awaitTurn(new Ready(movesSettled, tries >= POLITE_TRIES), topUpPause)) {
-                case BEGUN -> tryCommit(planned, ++tries);
+            switch (lease.awaitTurn(new Full(movesSettled, tries >= POLITE_TRIES), MINOR_PAUSE)) {
+                case BEGUN -> {
+                    List<Rewritten> sent = List.copyOf(prepared);
+                    // From here on the files may be live, unless the failure says otherwise.
+                    prepared.clear();
+                    if (!tryCommit(planned, sent, readSequence, false)) {
+                        prepared.addAll(sent);
+                        if (++tries == MAX_TRIES) {
+                            end(Outcome.LOST, "Other commits overtook it " + MAX_TRIES + " times");
+                            return;
+                        }
+                    }
+                }
                 case NEVER -> {
                     end(Outcome.LOST, "The table no longer asks for upkeep");
                     return;
@@ -310,64 +389,78 @@ final class Visit {
                         end(Outcome.LOST, "It had no turn for " + longest.toMinutes() + " minutes");
                         return;
                     }
-                    topUp(planned);
+                    goOn(planned);
                 }
             }
         }
     }
 
-    /**
-     * Adds the files that have come during a long wait, which would otherwise wait as long again. All outputs of a commit get one
-     * sequence number, so that works only while no equality delete has come too. Nor may an erasure have been asked for, which
-     * would take files of that number for clean.
-     */
-    private void topUp(Table planned) throws IOException, InterruptedException {
+    /** Takes the files that come during a wait: in minor rounds, and now and then all others into the round that waits. */
+    private void goOn(Table planned) throws IOException, InterruptedException {
         long start = System.nanoTime();
+        Duration topUpPause =
+                max(SHORTEST_TOP_UP_PAUSE, terms.longestStatement().dividedBy(4));
+        waited = waited.plus(MINOR_PAUSE);
+        boolean topsUp = !isEarly() && waited.compareTo(topUpPause) >= 0;
+        if (!topsUp && lease.terms().seenThrough() == Long.MAX_VALUE) {
+            return;
+        }
         Table table = loader.get();
         Snapshot snapshot = table.currentSnapshot();
         if (snapshot == null || !table.uuid().equals(planned.uuid()) || snapshot.sequenceNumber() < readSequence) {
             return;
         }
         int room = roomFor(snapshot);
-        if (resources.files.tryAcquire(room)) {
-            held += room;
+        if (!resources.files.tryAcquire(room)) {
+            return;
+        }
+        held += room;
+        if (topsUp) {
             Survey survey = Survey.of(table, snapshot, rulesFor(table), resources.filesPerRound);
-            int files = survey.plan().groups().stream().mapToInt(List::size).sum();
-            if (survey.newestKeys() <= readSequence
-                    && files >= Finding.FILES_THRESHOLD
-                    && files + taken.size() <= resources.filesPerRound
-                    && lease.eraseThrough() < readSequence) {
-                rewrite(survey, start);
+            if (isWorthAdding(survey, 1)) {
+                keepForTurn(rewrite(table, survey, start, false), survey);
             }
+            waited = Duration.ZERO;
+        } else {
+            runMinorRound(table, snapshot, start);
         }
     }
 
-    private void tryCommit(Table planned, int tries) throws IOException {
+    /**
+     * Whether a plan has enough files, and could join the groups that wait. All outputs of a commit get one sequence number, so
+     * that works only while no equality delete has come between. Nor may an erasure have been asked for, which would take files
+     * of that number for clean.
+     */
+    private boolean isWorthAdding(Survey survey, int leastFiles) {
+        int files = survey.plan().files();
+        return files >= leastFiles
+                && files + taken.size() <= resources.filesPerRound
+                && (prepared.isEmpty() || (survey.newestKeys() <= readSequence && lease.eraseThrough() < readSequence));
+    }
+
+    /** Returns false if another commit has overtaken it, so that it may be tried again. */
+    private boolean tryCommit(Table planned, List<Rewritten> groups, long sequence, boolean isMinor)
+            throws IOException {
         Table table = loader.get();
         Snapshot head = table.currentSnapshot();
         if (head == null || !table.uuid().equals(planned.uuid())) {
             throw new IllegalStateException("The table has been replaced");
         }
-        List<Rewritten> sent = List.copyOf(prepared);
-        Swap swap = new Swap(table, head, readSequence, sent);
-        // From here on the files may be live, unless the failure says otherwise.
-        prepared.clear();
+        Swap swap = new Swap(table, head, sequence, groups, isMinor);
         try {
-            tally = tally.plus(swap.commit());
+            count(swap.commit());
         } catch (RuntimeException e) {
             if (!Survey.isConflict(e)) {
                 throw e;
             }
-            prepared.addAll(sent);
-            if (tries == MAX_TRIES) {
-                throw e;
-            }
-            return;
+            LOG.debug("A commit was overtaken", e);
+            return false;
         }
         discard(planned, swap.lost());
         if (!swap.lost().isEmpty()) {
             end(hasLanded() ? Outcome.MORE : Outcome.LOST, "");
         }
+        return true;
     }
 
     /** On a managed table this deletes nothing, and the files are orphans. */
@@ -403,12 +496,17 @@ final class Visit {
             if (!Survey.isConflict(e)) {
                 throw e;
             }
-            tally = tally.plus(Tally.ofConflicts(1));
+            count(Tally.ofConflicts(1));
             return false;
         }
-        tally = tally.plus(Tally.ofManifests(count));
+        count(Tally.ofManifests(count));
         end(Outcome.DONE, "");
         return true;
+    }
+
+    private void count(Tally commit) {
+        tally = tally.plus(commit);
+        resources.meters.count(commit);
     }
 
     private void spurn(String file, String why) {

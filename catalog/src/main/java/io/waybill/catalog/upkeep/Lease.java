@@ -2,6 +2,7 @@ package io.waybill.catalog.upkeep;
 
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * <p>The holder rewrites files first, and then asks for its <em>turn</em>. That begins when no statement seems to be running,
  * which on a busy table is just as one ends. The loads that may begin the next one wait until the holder has committed.
  * Spark's load after its commit is such a one, since Spark goes on with that table for 30 s.
+ *
+ * <p>A statement can need only the files of the snapshot on which it began. So a <em>minor</em> turn, for files that have come
+ * since, begins at any time.
  */
 final class Lease {
     static final Duration LIFETIME = Duration.ofSeconds(15);
@@ -30,6 +34,11 @@ final class Lease {
     /** A holder that waits for its turn asks more often than this. */
     private static final long READINESS_MILLIS = 3000;
 
+    /** A holder that is busy with other files, and notices its turn later than this, could not commit before the hold ends. */
+    private static final long CLAIM_MILLIS = 2500;
+
+    static final long UNPAUSED = -1;
+
     /** Why a holder has no turn. */
     enum Wait {
         NONE,
@@ -39,11 +48,19 @@ final class Lease {
         SPACING
     }
 
+    private enum Stage {
+        /** A full turn of which its holder does not know yet. */
+        OFFERED,
+        FULL,
+        MINOR
+    }
+
     record Holder(String worker, String client, String progress) {}
 
     private final Traffic traffic;
+    private final LongSupplier sequence;
     private long longestStatement;
-    private boolean isPaused;
+    private long pausedThrough = UNPAUSED;
 
     private @Nullable Holder holder;
     private long renewedAt;
@@ -53,28 +70,35 @@ final class Lease {
 
     private long readySince;
     private long readyUntil = Long.MIN_VALUE;
-    private boolean movesSettled;
 
     /** Completes when the turn ends. Null unless one has begun. */
     private @Nullable CompletableFuture<Void> turn;
 
-    private long turnAt;
+    private Stage stage = Stage.OFFERED;
+    private long turnAt = Traffic.NEVER;
+    private long fullTurnAt;
     private long settledAt;
     private long statementEndedAt = Traffic.NEVER;
     private long insistedAt = Traffic.NEVER;
 
-    Lease(long now, long changedAt, long longestStatement) {
-        this.traffic = new Traffic(now, changedAt, longestStatement);
+    /** @param sequence gives the table's newest sequence number */
+    Lease(long now, long changedAt, long longestStatement, LongSupplier sequence) {
+        this.traffic = new Traffic(now, changedAt, sequence.getAsLong(), longestStatement);
+        this.sequence = sequence;
         this.longestStatement = longestStatement;
         this.renewedAt = now;
-        this.turnAt = traffic.isBlind(now) ? now : Traffic.NEVER;
+        this.fullTurnAt = traffic.isBlind(now) ? now : Traffic.NEVER;
         this.settledAt = now - SETTLING * longestStatement;
     }
 
-    /** Tells it what the table's rows now say. */
-    synchronized void heed(long longestStatement, boolean isPaused) {
+    /**
+     * Tells it what the table's rows now say.
+     *
+     * @param pausedThrough the highest sequence number whose files a pause keeps, or {@link #UNPAUSED}
+     */
+    synchronized void heed(long longestStatement, long pausedThrough) {
         this.longestStatement = longestStatement;
-        this.isPaused = isPaused;
+        this.pausedThrough = pausedThrough;
         traffic.expect(longestStatement);
     }
 
@@ -115,9 +139,9 @@ final class Lease {
         return !traffic.isInUse(now) || now - settledAt >= SETTLING * longestStatement;
     }
 
-    /** How long it is at least until the next turn. A round that began much earlier would leave the newest files. */
+    /** How long it is at least until the next full turn. A round that began much earlier would leave the newest files. */
     synchronized long spacingLeft(long now) {
-        return traffic.isInUse(now) || traffic.isBlind(now) ? Math.max(0, turnAt + longestStatement - now) : 0;
+        return traffic.isInUse(now) || traffic.isBlind(now) ? Math.max(0, fullTurnAt + longestStatement - now) : 0;
     }
 
     /**
@@ -126,17 +150,42 @@ final class Lease {
      * @param insists whether other commits keep overtaking it, so that they must wait too
      */
     synchronized Wait askForTurn(boolean movesSettled, boolean insists, long now) {
-        if (isPaused && turn != null) {
+        if (turn != null && (stage == Stage.MINOR || hasLapsed(now) || pausedThrough != UNPAUSED)) {
             endTurn();
         }
         insistedAt = insists ? now : Traffic.NEVER;
         if (turn == null) {
             readySince = readyUntil == Long.MIN_VALUE ? now : readySince;
             readyUntil = now + READINESS_MILLIS;
-            this.movesSettled = movesSettled;
             offerTurn(now, false);
         }
+        if (turn != null && stage == Stage.OFFERED) {
+            stage = Stage.FULL;
+            fullTurnAt = now;
+            settledAt = movesSettled ? now : settledAt;
+        }
         return waitAt(now);
+    }
+
+    /** Files with a higher sequence number may go in a minor turn. */
+    synchronized long seenThrough(long now) {
+        return Math.max(pausedThrough, traffic.seenThrough(now));
+    }
+
+    /**
+     * Asks for a minor turn, which the holder has if this returns {@code NONE}. It has none during a full turn, which it would
+     * waste.
+     *
+     * @param oldestFile the lowest sequence number among the files that it would remove
+     */
+    synchronized Wait askForMinorTurn(long oldestFile, long now) {
+        if (hasLapsed(now)) {
+            endTurn();
+        }
+        if (turn == null && oldestFile > seenThrough(now)) {
+            beginTurn(Stage.MINOR, now);
+        }
+        return turn != null && stage == Stage.MINOR ? Wait.NONE : Wait.STATEMENT;
     }
 
     synchronized Wait waitAt(long now) {
@@ -147,7 +196,7 @@ final class Lease {
         if (turn != null) {
             return Wait.NONE;
         }
-        if (isPaused) {
+        if (pausedThrough != UNPAUSED) {
             return Wait.PAUSE;
         }
         if (spacingLeft(now) > 0) {
@@ -168,11 +217,16 @@ final class Lease {
         if (client.equals(ownClient)) {
             return null;
         }
-        traffic.loaded(client, now);
-        long left = turnAt + LONGEST_HOLD.toMillis() - now;
+        traffic.loading(client, now);
+        long left = hasLapsed(now) ? 0 : turnAt + LONGEST_HOLD.toMillis() - now;
         return turn != null && left > 0 && traffic.isSuspect(client, now)
                 ? new Hold(turn, Duration.ofMillis(left))
                 : null;
+    }
+
+    /** A load has been answered. */
+    synchronized void loaded(String client, long now) {
+        traffic.shown(client, sequence, now);
     }
 
     /** Returns null unless the commit has to wait. The holder's commit passes appends. */
@@ -208,20 +262,29 @@ final class Lease {
 
     private void release() {
         holder = null;
+        readyUntil = Long.MIN_VALUE;
         endTurn();
     }
 
     private void offerTurn(long now, boolean statementHasEnded) {
         if (turn == null && now < readyUntil && waitAt(now, statementHasEnded) == Wait.NONE) {
-            turn = new CompletableFuture<>();
-            turnAt = now;
-            settledAt = movesSettled ? now : settledAt;
+            beginTurn(Stage.OFFERED, now);
         }
     }
 
+    private boolean hasLapsed(long now) {
+        return turn != null && stage == Stage.OFFERED && now - turnAt > CLAIM_MILLIS;
+    }
+
+    private void beginTurn(Stage first, long now) {
+        turn = new CompletableFuture<>();
+        stage = first;
+        turnAt = now;
+    }
+
     private void endTurn() {
-        readyUntil = Long.MIN_VALUE;
         if (turn != null) {
+            readyUntil = stage == Stage.FULL ? Long.MIN_VALUE : readyUntil;
             turn.complete(null);
             turn = null;
         }

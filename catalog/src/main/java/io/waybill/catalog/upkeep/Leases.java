@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.SnapshotSummary;
@@ -50,14 +51,20 @@ public final class Leases {
         if (commit == null) {
             boolean isLoad =
                     request.operation() == Operation.LOAD_TABLE || request.operation() == Operation.LOAD_CHANGES;
-            await(isLoad ? lease.loading(client, now()) : null);
-            return work.get();
+            return isLoad ? load(lease, client, work) : work.get();
         }
         await(lease.committing(client, commit, now()));
         Reply reply = work.get();
         if (reply.status() < 300 && !"true".equals(reply.headers().get(Headers.REPLAYED))) {
             lease.committed(client, commit, now());
         }
+        return reply;
+    }
+
+    private Reply load(Lease lease, String client, Supplier<Reply> work) {
+        await(lease.loading(client, now()));
+        Reply reply = work.get();
+        lease.loaded(client, now());
         return reply;
     }
 
@@ -118,13 +125,13 @@ public final class Leases {
     }
 
     /** @param idleMillis how long ago the table last changed */
-    Lease open(TableIdentifier table, long idleMillis, long longestStatement) {
+    Lease open(TableIdentifier table, long idleMillis, long longestStatement, LongSupplier sequence) {
         long now = now();
         if (now - sweptAt > SWEEP_PAUSE.toMillis()) {
             sweptAt = now;
             byTable.values().removeIf(lease -> lease.isForgotten(now));
         }
-        return byTable.computeIfAbsent(table, _ -> new Lease(now, now - idleMillis, longestStatement));
+        return byTable.computeIfAbsent(table, _ -> new Lease(now, now - idleMillis, longestStatement, sequence));
     }
 
     long now() {

@@ -3,6 +3,7 @@ package io.waybill.catalog.upkeep;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.LongSupplier;
 
 /**
  * Guesses from one table's loads and commits whether a MERGE, UPDATE or DELETE is running on it. A stock client does not say
@@ -15,6 +16,9 @@ final class Traffic {
 
     /** Every statement begins with a load. A table with more clients than this forgets those that have been silent longest. */
     private static final int MAX_CLIENTS = 2000;
+
+    /** A client that keeps loading more often than this in the time of the longest statement is a sink or a dashboard. */
+    private static final int REGULAR_LOADS = 10;
 
     static final long NEVER = Long.MIN_VALUE / 2;
 
@@ -33,6 +37,12 @@ final class Traffic {
         /** Its last load, unless a statement of its has ended since. */
         long loadedAt = NEVER;
 
+        /** The newest sequence number that its last load can have shown. */
+        long seenThrough = Long.MAX_VALUE;
+
+        /** Each load moves this on by a regular's pause, so it runs ahead of the clock for one that loads more often. */
+        long loadsPaidAt = NEVER;
+
         long changedRowsAt = NEVER;
         long wroteAt = NEVER;
     }
@@ -50,8 +60,11 @@ final class Traffic {
     /** Statements that began before anybody watched may run until this time. */
     private final long blindUntil;
 
+    private final long firstSequence;
+
     /** @param changedAt the table's last commit. If that is recent, the table may have statements that nobody has seen begin */
-    Traffic(long now, long changedAt, long longestStatement) {
+    Traffic(long now, long changedAt, long sequence, long longestStatement) {
+        this.firstSequence = sequence;
         this.longestStatement = longestStatement;
         this.usedAt = changedAt;
         this.blindUntil = now - changedAt < longestStatement ? now + longestStatement : NEVER;
@@ -61,8 +74,34 @@ final class Traffic {
         this.longestStatement = longestStatement;
     }
 
-    void loaded(String client, long now) {
-        seen(client, now).loadedAt = now;
+    /** Until {@link #shown}, the load may show anything. */
+    void loading(String client, long now) {
+        Client loader = seen(client, now);
+        loader.loadedAt = now;
+        loader.seenThrough = Long.MAX_VALUE;
+        loader.loadsPaidAt = Math.min(
+                Math.max(loader.loadsPaidAt, now) + longestStatement / REGULAR_LOADS, now + 2 * longestStatement);
+    }
+
+    /** @param sequence gives the table's newest, and is asked only if that matters */
+    void shown(String client, LongSupplier sequence, long now) {
+        Client loader = clients.get(client);
+        if (loader != null) {
+            loader.seenThrough = mayNeedItsFiles(loader, now) ? sequence.getAsLong() : 0;
+        }
+    }
+
+    /** No statement that may be running has seen a file with a higher sequence number. */
+    long seenThrough(long now) {
+        return clients.values().stream()
+                .filter(client -> now - client.loadedAt < longestStatement && mayNeedItsFiles(client, now))
+                .mapToLong(client -> client.seenThrough)
+                .reduce(isBlind(now) ? firstSequence : 0, Math::max);
+    }
+
+    /** To spare a load's few small files costs far less than to wait for it, so here the doubt goes to all but the regulars. */
+    private boolean mayNeedItsFiles(Client client, long now) {
+        return isSuspect(client, now) || client.loadsPaidAt - now <= longestStatement;
     }
 
     void committed(String client, Commit commit, long now) {

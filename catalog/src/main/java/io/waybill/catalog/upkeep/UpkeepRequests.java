@@ -105,22 +105,18 @@ public final class UpkeepRequests {
         if (!table.asks) {
             return Reply.json(reply);
         }
-        Lease lease = leases.open(request.table(), ledger.now() - table.head.updatedAtMillis(), table.yieldMillis);
+        TableIdentifier name = request.table();
+        Lease lease = leases.open(
+                name, ledger.now() - table.head.updatedAtMillis(), table.yieldMillis, () -> sequenceOf(name));
         JsonNode turn = body.path("turn");
         synchronized (lease) {
             heed(lease, table);
             long now = leases.now();
-            Lease.Wait wait = !lease.take(taker, turn.isObject(), now)
-                    ? Lease.Wait.WORKER
-                    : turn.isObject()
-                            ? lease.askForTurn(
-                                    turn.path("moves-settled").asBoolean(),
-                                    turn.path("insists").asBoolean(),
-                                    now)
-                            : lease.waitAt(now);
+            Lease.Wait wait = lease.take(taker, turn.isObject(), now) ? ask(lease, turn, now) : Lease.Wait.WORKER;
             reply.put("waits-for", Ascii.toLowerCase(wait.name()))
                     .put("yield-ms", table.yieldMillis)
                     .put("spacing-ms", lease.spacingLeft(now))
+                    .put("seen-through", lease.seenThrough(now))
                     .put("may-move-settled", lease.mayMoveSettled(now));
         }
         long pausedUntil =
@@ -130,6 +126,25 @@ public final class UpkeepRequests {
             reply.put("erase-through", requireNonNull(table.row.erasure()).throughSequence());
         }
         return Reply.json(reply);
+    }
+
+    private static Lease.Wait ask(Lease lease, JsonNode turn, long now) {
+        if (!turn.isObject()) {
+            return lease.waitAt(now);
+        }
+        return turn.has("oldest-file")
+                ? lease.askForMinorTurn(turn.get("oldest-file").asLong(), now)
+                : lease.askForTurn(
+                        turn.path("moves-settled").asBoolean(),
+                        turn.path("insists").asBoolean(),
+                        now);
+    }
+
+    /** That of whichever table has the name now. */
+    private long sequenceOf(TableIdentifier name) {
+        Long id = Names.tableId(ledger.rows().get(Names.key(name)));
+        Head head = id == null ? null : Head.read(ledger.rows(), id);
+        return head == null ? 0 : head.lastSequenceNumber();
     }
 
     /** Ends a lease, and records what its holder has done. */
@@ -161,7 +176,7 @@ public final class UpkeepRequests {
                 : row.with(new Erasure(asked.askedAtMillis(), asked.throughSequence(), ledger.now(), clean));
     }
 
-    /** Sets or ends one pause. Once it has returned, upkeep commits nothing until the pause is over. */
+    /** Sets or ends one pause. Once it has returned, upkeep removes none of the files that the pause keeps. */
     public Reply pause(Request request, JsonNode body) {
         String id = name(body, "id");
         JsonNode length = body.path("duration-ms");
@@ -172,7 +187,8 @@ public final class UpkeepRequests {
             throw Refusal.badRequest("duration-ms is a whole number from 0 to " + LONGEST_PAUSE.toMillis());
         }
         Subject table = current(request.table());
-        Pause pause = new Pause(id, request.caller().principal().name(), ledger.now() + length.asLong());
+        long through = body.path("present-files-only").asBoolean() ? table.head.lastSequenceNumber() : Long.MAX_VALUE;
+        Pause pause = new Pause(id, request.caller().principal().name(), ledger.now() + length.asLong(), through);
         change(request.table(), table, row -> {
             List<Pause> pauses = new ArrayList<>(row.pausesAt(ledger.now()));
             pauses.removeIf(other -> other.id().equals(id));
@@ -211,10 +227,10 @@ public final class UpkeepRequests {
     /** The row is read under the lease's lock, so that an older reading cannot undo a pause. */
     private void heed(Lease lease, Subject table) {
         synchronized (lease) {
-            boolean isPaused = !UpkeepRow.read(ledger.rows(), table.id)
-                    .pausesAt(ledger.now())
-                    .isEmpty();
-            lease.heed(table.yieldMillis, isPaused);
+            long pausedThrough = UpkeepRow.read(ledger.rows(), table.id).pausesAt(ledger.now()).stream()
+                    .mapToLong(Pause::throughSequence)
+                    .reduce(Lease.UNPAUSED, Math::max);
+            lease.heed(table.yieldMillis, pausedThrough);
         }
     }
 

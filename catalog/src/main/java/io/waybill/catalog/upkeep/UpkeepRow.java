@@ -14,7 +14,8 @@ public record UpkeepRow(
         @Nullable Run lastRun, List<Pause> pauses, @Nullable Erasure erasure) {
     record Run(long atMillis, String worker, String outcome, String detail) {}
 
-    record Pause(String id, String principal, long untilMillis) {}
+    /** @param throughSequence it lets upkeep compact the files that came later */
+    record Pause(String id, String principal, long untilMillis, long throughSequence) {}
 
     /**
      * A request that the rows which were deleted by some sequence number leave storage.
@@ -39,7 +40,7 @@ public record UpkeepRow(
         Unpacker in = new Unpacker(row);
         return new UpkeepRow(
                 in.flag() ? new Run(in.number(), in.text(), in.text(), in.text()) : null,
-                Stream.generate(() -> new Pause(in.text(), in.text(), in.number()))
+                Stream.generate(() -> new Pause(in.text(), in.text(), in.number(), in.number()))
                         .limit(in.number())
                         .toList(),
                 in.flag() ? new Erasure(in.number(), in.number(), in.number(), Place.read(in)) : null);
@@ -55,7 +56,10 @@ public record UpkeepRow(
                     .text(lastRun.detail);
         }
         out.number(pauses.size());
-        pauses.forEach(pause -> out.text(pause.id).text(pause.principal).number(pause.untilMillis));
+        pauses.forEach(pause -> out.text(pause.id)
+                .text(pause.principal)
+                .number(pause.untilMillis)
+                .number(pause.throughSequence));
         out.flag(erasure != null);
         if (erasure != null) {
             out.number(erasure.askedAtMillis).number(erasure.throughSequence);

@@ -10,8 +10,10 @@ class LeaseTest {
     private static final long YIELD = 90_000;
     private static final Lease.Holder WORKER = new Lease.Holder("worker", "upkeep", "");
 
+    private long sequence = 100;
+
     /** Of a table that has long been idle. */
-    private final Lease lease = new Lease(0, -10 * YIELD, YIELD);
+    private final Lease lease = new Lease(0, -10 * YIELD, YIELD, () -> sequence);
 
     @Test
     void aTurnHoldsOnlyTheLoadsThatMayBeginAStatementAndNotForLong() {
@@ -54,10 +56,71 @@ class LeaseTest {
 
     @Test
     void aNewOwnerOfABusyTableWaitsOutTheStatementsThatItHasNotSeenBegin() {
-        Lease afterFailover = new Lease(0, -1000, YIELD);
+        Lease afterFailover = new Lease(0, -1000, YIELD, () -> sequence);
 
         assertThat(afterFailover.waitAt(YIELD - 1)).isEqualTo(Lease.Wait.SPACING);
         assertThat(afterFailover.waitAt(YIELD)).isEqualTo(Lease.Wait.NONE);
+    }
+
+    @Test
+    void aMinorTurnIsForFilesThatNoLoadOfAPossibleStatementHasShown() {
+        assertThat(lease.take(WORKER, true, 0)).isTrue();
+        assertThat(lease.loading("trino", 0)).isNull();
+        assertThat(lease.askForMinorTurn(500, 0))
+                .as("while it is being answered")
+                .isEqualTo(Lease.Wait.STATEMENT);
+        lease.loaded("trino", 1);
+        sequence = 200;
+
+        assertThat(lease.askForMinorTurn(100, 2)).isEqualTo(Lease.Wait.STATEMENT);
+        assertThat(lease.askForMinorTurn(101, 2)).isEqualTo(Lease.Wait.NONE);
+        Lease.Hold next = lease.loading("spark", 3);
+        lease.committed("upkeep", Commit.OTHER, 4);
+        assertThat(next.end()).isDone();
+        assertThat(lease.seenThrough(YIELD + 3)).isZero();
+    }
+
+    @Test
+    void theLoadsOfOneThatKeepsLoadingAndChangesNoRowsKeepNoFiles() {
+        long now = 0;
+        for (; now < 2 * YIELD; now += 5000) {
+            load("dashboard", now);
+        }
+        assertThat(lease.seenThrough(now)).isZero();
+
+        for (; now < 10 * YIELD; now += 30_000) {
+            load("analyst", now);
+        }
+        assertThat(lease.seenThrough(now)).isEqualTo(sequence);
+    }
+
+    @Test
+    void aPauseAndANewOwnerKeepTheFilesThatAStatementMayHaveSeen() {
+        Lease afterFailover = new Lease(0, -1000, YIELD, () -> sequence);
+        sequence = 200;
+        assertThat(afterFailover.seenThrough(YIELD - 1)).isEqualTo(100);
+
+        afterFailover.heed(YIELD, 150);
+        assertThat(afterFailover.askForMinorTurn(150, YIELD)).isEqualTo(Lease.Wait.STATEMENT);
+        assertThat(afterFailover.askForMinorTurn(151, YIELD)).isEqualTo(Lease.Wait.NONE);
+        assertThat(afterFailover.askForTurn(false, false, YIELD)).isEqualTo(Lease.Wait.PAUSE);
+    }
+
+    @Test
+    void aTurnThatItsHolderNoticesTooLateIsNone() {
+        assertThat(lease.take(WORKER, true, 0)).isTrue();
+        load("spark", 0);
+        assertThat(lease.askForTurn(false, false, 0)).isEqualTo(Lease.Wait.STATEMENT);
+        lease.committed("spark", Commit.STATEMENT, 1000);
+        Lease.Hold next = lease.loading("spark", 1000);
+
+        assertThat(lease.askForTurn(false, false, 6000)).isEqualTo(Lease.Wait.STATEMENT);
+        assertThat(next.end()).isDone();
+    }
+
+    private void load(String client, long now) {
+        assertThat(lease.loading(client, now)).isNull();
+        lease.loaded(client, now);
     }
 
     private void beginTurn(boolean insists) {

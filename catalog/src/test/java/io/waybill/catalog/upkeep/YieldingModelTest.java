@@ -2,6 +2,9 @@ package io.waybill.catalog.upkeep;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -10,7 +13,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Two days of a table with 60 appends a second, and stock statements of 2 to 60 s, against the real {@link Lease}. A statement on
- * fresh rows is lost to any commit of upkeep after its load, and one on settled rows only to a commit that moves settled files.
+ * fresh rows is lost to any commit of upkeep that removes a file which its load showed, and one on settled rows only to a commit that moves settled files.
  * It prints the figures of journal/yielding.md, beside those of upkeep that commits by the clock.
  */
 class YieldingModelTest {
@@ -18,25 +21,28 @@ class YieldingModelTest {
     private static final long END = 2 * 24 * 3600_000L;
     private static final long YIELD = 90_000;
     private static final long PREPARATION = 6000;
-    private static final long TOP_UP_PAUSE = 60_000;
+    private static final long TOP_UP_PAUSE = 30_000;
+    private static final long MINOR_PAUSE = 3000;
+    private static final long MINOR_PREPARATION = 1500;
+    private static final long MINOR_COMMIT = 750;
     private static final long COMMIT = 1500;
     private static final long SPARKS_CACHE = 30_000;
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             # Writers | Queue | Mean gap in s | Who queries | Least that lands, in % | Most files
-            trino             | true  | 0    | nobody | 100 | 5500
-            spark             | true  | 0    | nobody | 100 | 5500
-            spark             | true  | 20   | others | 99  | 6500
-            trino             | true  | 20   | trino  | 99  | 6500
-            spark trino       | true  | 5    | others | 99  | 6500
-            spark spark trino | true  | 5    | others | 99  | 16000
-            job               | true  | 600  | others | 99  | 4000
-            trino             | true  | 600  | others | 99  | 4000
-            trino             | true  | 600  | trino  | 92  | 12000
-            spark trino       | false | 120  | others | 99  | 6000
-            spark trino       | false | 0    | others | 95  | 19000
-            spark spark trino | false | 0    | others | 95  | 19000
+            trino             | true  | 0    | nobody | 100 | 1300
+            spark             | true  | 0    | nobody | 100 | 1300
+            spark             | true  | 20   | others | 99  | 1300
+            trino             | true  | 20   | trino  | 99  | 3800
+            spark trino       | true  | 5    | others | 99  | 1800
+            spark spark trino | true  | 5    | others | 99  | 4400
+            job               | true  | 600  | others | 99  | 500
+            trino             | true  | 600  | others | 99  | 500
+            trino             | true  | 600  | trino  | 92  | 8000
+            spark trino       | false | 120  | others | 99  | 1100
+            spark trino       | false | 0    | others | 95  | 6200
+            spark spark trino | false | 0    | others | 95  | 7800
             """)
     void statementsLandAndFilesStayFew(
             String writers, boolean queue, int gapSeconds, String queries, int leastLanded, int mostFiles) {
@@ -56,6 +62,7 @@ class YieldingModelTest {
         final String engine;
         String client;
         long loadedAt = -END;
+        boolean hasLostAFile;
         long idleSince = -END;
         long startsAt;
         long endsAt = -1;
@@ -71,7 +78,10 @@ class YieldingModelTest {
 
     private static final class Run {
         final Random random = new Random(1);
-        final Lease lease = new Lease(0, 0, YIELD);
+
+        /** Here a file's sequence number is the time at which it came. */
+        final Lease lease = new Lease(0, 0, YIELD, () -> this.now);
+
         final List<Writer> writers = new ArrayList<>();
         final boolean queue;
         final long gap;
@@ -84,7 +94,12 @@ class YieldingModelTest {
         boolean movesSettled;
         long committedAt;
         long settledAt;
-        long compactedThrough;
+        final RangeSet<Long> compacted = TreeRangeSet.create();
+        long compactedMillis;
+        long minorAt;
+        long minorFrom = -1;
+        long minorThrough;
+        boolean hasMinorTurn;
         long files;
         int statements;
         int freshLanded;
@@ -107,13 +122,48 @@ class YieldingModelTest {
             for (now = 0; now < END; now += TICK) {
                 lease.committed("sink", Traffic.Commit.APPEND, now);
                 if (now % 5000 == 0 && !queries.equals("nobody")) {
-                    var _ = lease.loading(queries, now);
+                    var _ = load(queries);
                 }
-                keepUp();
+                if (!isInMinorRound()) {
+                    keepUp();
+                }
                 writers.forEach(this::write);
-                files += (now - compactedThrough) * 60 / 1000;
+                files += (now - compactedMillis) * 60 / 1000;
             }
             return this;
+        }
+
+        private boolean load(String client) {
+            boolean isAnswered = lease.loading(client, now) == null;
+            lease.loaded(client, now);
+            return isAnswered;
+        }
+
+        private boolean isInMinorRound() {
+            boolean isFree = period == 0 && commitsAt < 0 && (plannedAt < 0 || now >= plannedAt + PREPARATION);
+            if (minorFrom < 0 && isFree && now >= minorAt && (plannedAt < 0 || lease.waitAt(now) != Lease.Wait.NONE)) {
+                minorFrom = Math.max(lease.seenThrough(now), Math.max(minorThrough, plannedAt));
+                minorThrough = now;
+            } else if (minorFrom >= 0 && now == minorThrough + MINOR_PREPARATION) {
+                hasMinorTurn = lease.askForMinorTurn(minorFrom + 1, now) == Lease.Wait.NONE;
+            }
+            if (minorFrom >= 0 && now == minorThrough + MINOR_PREPARATION + (hasMinorTurn ? MINOR_COMMIT : 0)) {
+                if (hasMinorTurn) {
+                    compact(minorFrom, minorThrough);
+                }
+                minorFrom = -1;
+                minorAt = now + MINOR_PAUSE;
+            }
+            return minorFrom >= 0;
+        }
+
+        private void compact(long from, long through) {
+            lease.committed("upkeep", Traffic.Commit.OTHER, now);
+            writers.forEach(writer -> writer.hasLostAFile |= writer.loadedAt > from);
+            compacted.add(Range.closedOpen(from, Math.max(from, through)));
+            compactedMillis = compacted.asRanges().stream()
+                    .mapToLong(range -> range.upperEndpoint() - range.lowerEndpoint())
+                    .sum();
         }
 
         private void keepUp() {
@@ -134,10 +184,9 @@ class YieldingModelTest {
                 commitsAt = now + COMMIT;
             }
             if (now == commitsAt) {
-                lease.committed("upkeep", Traffic.Commit.APPEND, now);
+                compact(0, plannedAt);
                 committedAt = now;
                 settledAt = movesSettled ? now : settledAt;
-                compactedThrough = plannedAt;
                 plannedAt = -1;
                 commitsAt = -1;
             }
@@ -147,8 +196,9 @@ class YieldingModelTest {
             if (now == writer.endsAt) {
                 end(writer);
             }
-            if (writer.isLoading && lease.loading(writer.client, now) == null) {
+            if (writer.isLoading && load(writer.client)) {
                 writer.isLoading = false;
+                writer.hasLostAFile = false;
                 writer.loadedAt = now;
             }
             if (writer.endsAt < 0 && now >= writer.startsAt && !writer.isLoading) {
@@ -156,7 +206,8 @@ class YieldingModelTest {
                     writer.client = "job at " + now;
                 }
                 boolean isCached = writer.engine.equals("spark") && now - writer.idleSince < SPARKS_CACHE;
-                if (isCached || lease.loading(writer.client, now) == null) {
+                if (isCached || load(writer.client)) {
+                    writer.hasLostAFile &= isCached;
                     writer.loadedAt = isCached ? writer.loadedAt : now;
                     writer.endsAt = now + TICK * random.nextLong(2000 / TICK, 60_000 / TICK + 1);
                 }
@@ -165,10 +216,11 @@ class YieldingModelTest {
 
         private void end(Writer writer) {
             statements++;
-            boolean lands = committedAt <= writer.loadedAt;
+            boolean lands = !writer.hasLostAFile;
             freshLanded += lands ? 1 : 0;
             settledLanded += settledAt <= writer.loadedAt ? 1 : 0;
-            var _ = lease.loading(writer.client, now);
+            var _ = load(writer.client);
+            writer.hasLostAFile = false;
             writer.loadedAt = now;
             if (lands) {
                 lease.committed(writer.client, Traffic.Commit.STATEMENT, now);

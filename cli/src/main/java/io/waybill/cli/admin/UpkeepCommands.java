@@ -13,6 +13,7 @@ import io.waybill.client.WaybillCatalog;
 import io.waybill.upkeep.Upkeep;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
@@ -24,6 +25,7 @@ import java.util.concurrent.Callable;
 import org.apache.iceberg.CatalogProperties;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.exceptions.RESTException;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -63,6 +65,15 @@ public final class UpkeepCommands implements Callable<Integer> {
     @Option(names = "--property", paramLabel = "NAME=VALUE", description = "A setting of the client, as for storage.")
     private Map<String, String> properties = new HashMap<>();
 
+    @Option(
+            names = "--metrics",
+            paramLabel = "HOST:PORT",
+            defaultValue = "${env:WAYBILL_UPKEEP_METRICS}",
+            converter = Arguments.Address.class,
+            description =
+                    "Where to serve /metrics, without TLS or a login. Default: WAYBILL_UPKEEP_METRICS, or nowhere.")
+    private @Nullable InetSocketAddress metrics;
+
     @Option(names = "--once", description = "Compact the tables that need it now, and exit.")
     private boolean once;
 
@@ -79,6 +90,9 @@ public final class UpkeepCommands implements Callable<Integer> {
                 new Upkeep.Settings(WaybillCatalog::builder, client, top, threads),
                 System.getenv().getOrDefault("HOSTNAME", "upkeep"),
                 line -> out.println(Instant.now().truncatedTo(ChronoUnit.SECONDS) + " " + Terminal.safe(line)))) {
+            if (metrics != null) {
+                serveMetrics(upkeep, metrics);
+            }
             if (once) {
                 return upkeep.runOnce() ? 0 : 1;
             }
@@ -86,6 +100,14 @@ public final class UpkeepCommands implements Callable<Integer> {
             return 0;
         } catch (RESTException e) {
             throw new Failure(Terminal.safe(String.valueOf(e.getMessage())), e);
+        }
+    }
+
+    private static void serveMetrics(Upkeep upkeep, InetSocketAddress address) {
+        try {
+            upkeep.serveMetrics(address);
+        } catch (IOException e) {
+            throw new Failure("Cannot serve metrics on %s: %s".formatted(address, e.getMessage()), e);
         }
     }
 

@@ -97,6 +97,11 @@ public record Plan(
         return new Plan(groups, List.copyOf(dangling), saved, (long) deletes.size() - staying.size());
     }
 
+    /** How many its groups have. */
+    public int files() {
+        return groups.stream().mapToInt(List::size).sum();
+    }
+
     public static long sequenceOf(ContentFile<?> file) {
         return Objects.requireNonNullElse(file.dataSequenceNumber(), 0L);
     }
@@ -104,6 +109,10 @@ public record Plan(
     /** With Iceberg's 75%, files of one row group each could be copied for ever without becoming fewer. */
     public static boolean isSmall(long bytes, long targetBytes) {
         return bytes < targetBytes / 2;
+    }
+
+    public static boolean isTiny(long bytes, long targetBytes) {
+        return bytes < TINY_SHARE * targetBytes;
     }
 
     static long bytesOf(List<FileScanTask> files) {
@@ -121,7 +130,7 @@ public record Plan(
         long sum = 0;
         for (int i = 0; i < smallestFirst.size(); i++) {
             long length = smallestFirst.get(i).length();
-            if (isSmall(length, rules.targetBytes) && (length <= 2 * sum || length < TINY_SHARE * rules.targetBytes)) {
+            if (isSmall(length, rules.targetBytes) && (length <= 2 * sum || isTiny(length, rules.targetBytes))) {
                 count = i + 1;
             }
             sum += length;

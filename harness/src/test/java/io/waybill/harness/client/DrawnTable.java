@@ -113,6 +113,13 @@ final class DrawnTable {
         return added;
     }
 
+    /** Adds a file of one row with such a value in a column, and returns its location. */
+    String appendWith(String column, Object value) {
+        DataFile file = write(row(ids++).copy(column, value), 0);
+        table.newAppend().appendFile(file).commit();
+        return file.location();
+    }
+
     FileScanTask appendFileOf(int rows) {
         DataFile file = write(row(ids++), rows - 1);
         table.newAppend().appendFile(file).commit();

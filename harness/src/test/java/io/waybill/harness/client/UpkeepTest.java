@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.waybill.cli.NodeClient;
 import io.waybill.client.WaybillCatalog;
 import io.waybill.harness.operations.Operator;
 import java.io.IOException;
@@ -11,15 +12,21 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.LocalDate;
+import java.util.Arrays;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
@@ -82,6 +89,77 @@ class UpkeepTest extends WithUpkeep {
         assertThat(drawn.rows())
                 .filteredOn(row -> row.startsWith("[-1, 0, a true \uFFFD, null"))
                 .hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"PARQUET", "ORC", "AVRO"})
+    void aFileWithAMapThatHasOneKeyTwiceStays(FileFormat format) throws Exception {
+        DrawnTable drawn = new DrawnTable(writer(), named("orders"), new Random(1), 2, List.of(format));
+        drawn.append(110);
+        drawn.deleteByPosition(20, false);
+        Types.MapType inner = Types.MapType.ofOptional(2, 3, Types.DateType.get(), Types.LongType.get());
+        drawn.table
+                .updateSchema()
+                .addColumn("nested", Types.ListType.ofOptional(1, inner))
+                .commit();
+        drawn.appendWith(
+                "nested", Arrays.asList(Map.of(), null, Map.of(LocalDate.EPOCH, 1L, LocalDate.ofEpochDay(1), 2L)));
+        List<String> faulty = List.of(
+                drawn.appendWith("map", twice(() -> "key".toUpperCase(Locale.ROOT))),
+                drawn.appendWith("nested", List.of(Map.of(), twice(() -> LocalDate.ofEpochDay(7)))));
+
+        assertThat(runUpkeep()).contains("one key twice", "111 data files into 3");
+
+        assertThat(drawn.files()).map(task -> task.file().location()).containsAll(faulty);
+    }
+
+    @SuppressWarnings("IdentityHashMapUsage")
+    private static Map<Object, Long> twice(Supplier<Object> newKey) {
+        Map<Object, Long> map = new IdentityHashMap<>();
+        map.put(newKey.get(), 1L);
+        map.put(newKey.get(), 2L);
+        return map;
+    }
+
+    /** The statement ends as soon as upkeep asks for a full turn again. */
+    @ParameterizedTest
+    @CsvSource({"2, false", "3, false", "2, true"})
+    void duringAStatementAMinorRoundTakesOnlyFilesThatNoneHasSeen(int format, boolean anotherBegins) throws Exception {
+        DrawnTable drawn = withSmallFiles("orders", format);
+        List<FileScanTask> seen = drawn.files();
+        AtomicReference<List<String>> rows = new AtomicReference<>();
+        AtomicBoolean hasAskedForMinor = new AtomicBoolean();
+        List<FileScanTask> atItsEnd = new CopyOnWriteArrayList<>();
+
+        String printed = runUpkeep((attempt, wire) -> {
+            String body = new String(attempt.call().body(), UTF_8);
+            if (body.contains("insists") && rows.get() == null) {
+                pauseForStatement(60);
+                drawn.append(60);
+                drawn.deleteByPosition(30, false);
+                rows.set(drawn.rows());
+            } else if (body.contains("oldest-file") && !hasAskedForMinor.getAndSet(true) && anotherBegins) {
+                pauseForStatement(60);
+            } else if (body.contains("insists") && hasAskedForMinor.get() && atItsEnd.isEmpty()) {
+                atItsEnd.addAll(drawn.files());
+                pauseForStatement(0);
+            }
+            return wire.send(attempt);
+        });
+
+        assertThat(atItsEnd)
+                .hasSize(110 + (anotherBegins ? 60 : 3))
+                .map(task -> task.file().location())
+                .containsAll(seen.stream().map(task -> task.file().location()).toList());
+        assertThat(printed).contains("done; 170 data files into 6", " 0 conflicts");
+        assertThat(drawn.rows()).isEqualTo(rows.get());
+    }
+
+    private void pauseForStatement(long minutes) {
+        new NodeClient(cluster.uris(), Duration.ofMinutes(1))
+                .post(
+                        "/v1/namespaces/%s/tables/orders/upkeep/pause".formatted(name.namespace()),
+                        Map.of("id", "statement", "duration-ms", 60_000 * minutes, "present-files-only", true));
     }
 
     @Test

@@ -192,7 +192,7 @@ class ChartAsProcessesTest {
     }
 
     @Test
-    void upkeepsPodLogsInOverTls() throws Exception {
+    void upkeepsPodLogsInOverTlsAndServesMetrics() throws Exception {
         makeAuthority("only");
         upgrade("");
         install(issue("only", SEC1_KEY));
@@ -200,6 +200,12 @@ class ChartAsProcessesTest {
 
         EVENTUALLY.untilAsserted(
                 () -> assertThat(kubelet.log("upkeep")).content().contains("Upkeep runs as"));
+        String metrics =
+                "http://%s:%d/metrics".formatted(kubelet.pods.get("upkeep").address(), ports.http(1));
+        assertThat(shell.run(Operator.program("curl"), "--silent", "--noproxy", "*", metrics)
+                        .out())
+                .contains("waybill_upkeep_runs_total{outcome=\"failed\"} 0", "waybill_upkeep_tables_in_hand 0")
+                .contains("waybill_upkeep_rewritten_bytes_total 0", "waybill_upkeep_longest_run_seconds 0");
     }
 
     private void upgrade(String values) throws Exception {

@@ -80,7 +80,9 @@ final class Kubelet implements AutoCloseable {
         variables.put("JDK_JAVA_OPTIONS", "-Djdk.net.hosts.file=%s/hosts -Djava.io.tmpdir=%s/tmp".formatted(dir, root));
         // The pods share this machine's network, so they cannot all listen on every address.
         variables.put("WAYBILL_HTTP_BIND", address);
-        variables.computeIfPresent("FRONT", (_, front) -> front.replace("0.0.0.0", address));
+        for (String listener : List.of("FRONT", "WAYBILL_UPKEEP_METRICS")) {
+            variables.computeIfPresent(listener, (_, place) -> place.replace("0.0.0.0", address));
+        }
         variables.put("PATH", System.getenv("PATH") + ":/usr/sbin");
         Shell shell = new Shell(Path.of(root + container.path("workingDir").asText()), variables);
         Stream<String> program = container.has("command") ? texts(container.path("command")) : entrypoint.stream();
