@@ -2,8 +2,6 @@ package io.waybill.catalog.owner;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.cache.CacheBuilder;
-import com.google.common.primitives.Ints;
 import io.waybill.catalog.Waits;
 import io.waybill.ledger.Ledger;
 import io.waybill.tables.memory.SharedCaches;
@@ -35,15 +33,7 @@ final class Lanes {
 
     Lanes(Ledger ledger, Waits waits, SharedCaches caches, long cacheBytes) {
         this.cacheBytes = cacheBytes;
-        this.lanes = caches.of(
-                "lanes",
-                () -> CacheBuilder.newBuilder()
-                        // One segment, so that a single table may take most of the cache. Reads take no lock.
-                        .concurrencyLevel(1)
-                        .maximumWeight(cacheBytes)
-                        .weigher((Object _, Lane lane) -> Ints.saturatedCast(lane.weight()))
-                        .build()
-                        .asMap());
+        this.lanes = caches.weighed("lanes", cacheBytes, Lane::weight);
         this.newLane = tableId -> new Lane(tableId, ledger, waits, this::reweigh);
         this.takesStock = caches.isFirst();
         this.lastStock =

@@ -1,7 +1,5 @@
 package io.waybill.tables.memory;
 
-import com.google.common.cache.CacheBuilder;
-import com.google.common.primitives.Ints;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
@@ -53,15 +51,9 @@ public final class SharedCaches {
         return new Part<>(once(name, make), owner);
     }
 
-    /** One that evicts the least recently used entries. */
+    /** One that evicts what has not been used lately. */
     public <K, V> Part<K, V> weighed(String name, long maxWeight, ToLongFunction<V> weigher) {
-        return of(
-                name,
-                () -> CacheBuilder.newBuilder()
-                        .maximumWeight(maxWeight)
-                        .weigher((Object _, V value) -> Ints.saturatedCast(weigher.applyAsLong(value)))
-                        .build()
-                        .asMap());
+        return of(name, () -> new ClockCache<>(maxWeight, weigher));
     }
 
     public <K, V> Part<K, V> counted(String name, long maxEntries) {
