@@ -14,6 +14,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -62,12 +63,14 @@ public final class Parallel {
     }
 
     public CompletableFuture<Void> start(Runnable task) {
-        return CompletableFuture.supplyAsync(
-                Reservation.<@Nullable Void>inherit(() -> {
-                    task.run();
-                    return null;
-                }),
-                executor);
+        return supply(() -> {
+            task.run();
+            return null;
+        });
+    }
+
+    public <T extends @Nullable Object> CompletableFuture<T> supply(Supplier<T> task) {
+        return CompletableFuture.supplyAsync(Reservation.inherit(task), executor);
     }
 
     /** Waits for a future, and throws its failure as it was thrown. */

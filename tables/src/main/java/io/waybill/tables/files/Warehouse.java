@@ -22,7 +22,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -342,8 +341,7 @@ public final class Warehouse {
         if (io instanceof AsyncFileIO async) {
             return StorageException.from(location, it -> async.beginRead(it, length));
         }
-        AtomicReference<byte @Nullable []> bytes = new AtomicReference<>();
-        return parallel.start(() -> bytes.set(readStart(location, length))).thenApply(_ -> bytes.get());
+        return parallel.<byte @Nullable []>supply(() -> readStart(location, length));
     }
 
     /** When storage fails, the stream throws {@link StorageException}, which no reader takes for a damaged file. */

@@ -1,7 +1,5 @@
 package io.waybill.tables.files;
 
-import static java.util.Objects.requireNonNullElse;
-
 import com.google.common.primitives.Ints;
 import io.waybill.ledger.HeapShare;
 import io.waybill.protocol.AsyncFileIO;
@@ -14,7 +12,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.apache.iceberg.io.FileIO;
 import org.jspecify.annotations.Nullable;
@@ -68,15 +65,16 @@ public final class Writes {
     }
 
     private CompletableFuture<Void> produceAndStore(String location, Supplier<Content> producer) {
-        AtomicReference<@Nullable CompletableFuture<Void>> begun = new AtomicReference<>();
-        return parallel.start(() -> {
+        return parallel.supply(() -> {
                     Content content = producer.get();
-                    begun.set(tryBeginWrite(location, content));
-                    if (begun.get() == null) {
-                        store(location, content);
+                    CompletableFuture<Void> begun = tryBeginWrite(location, content);
+                    if (begun != null) {
+                        return begun;
                     }
+                    store(location, content);
+                    return CompletableFuture.<Void>completedFuture(null);
                 })
-                .thenCompose(_ -> requireNonNullElse(begun.get(), CompletableFuture.completedFuture(null)));
+                .thenCompose(write -> write);
     }
 
     /** Null if the file must be {@linkplain #store stored} by a thread, which can wait for room. */
