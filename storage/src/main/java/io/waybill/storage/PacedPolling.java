@@ -21,7 +21,11 @@ public final class PacedPolling implements SelectStrategy {
     private static final SelectStrategy PROMPT = DefaultSelectStrategyFactory.INSTANCE.newSelectStrategy();
     private static volatile Duration pause = Duration.ZERO;
 
+    /** A loop that has found its sockets quiet so often in a row sleeps until it is woken. */
+    private static final int MOST_EMPTY_LOOKS = 4;
+
     private long lookedAt = System.nanoTime();
+    private int emptyLooks;
 
     public static Duration pause() {
         return pause;
@@ -34,10 +38,18 @@ public final class PacedPolling implements SelectStrategy {
     @Override
     public int calculateStrategy(IntSupplier poll, boolean hasTasks) throws Exception {
         Duration current = pause;
-        if (!current.isZero()) {
-            LockSupport.parkNanos(lookedAt + current.toNanos() - System.nanoTime());
-            lookedAt = System.nanoTime();
+        if (current.isZero()) {
+            return PROMPT.calculateStrategy(poll, hasTasks);
         }
-        return PROMPT.calculateStrategy(poll, hasTasks);
+        LockSupport.parkNanos(lookedAt + current.toNanos() - System.nanoTime());
+        lookedAt = System.nanoTime();
+        // Until a loop has slept on its sockets again, those who bring it tasks make no system call to wake it.
+        int ready = poll.get();
+        emptyLooks = ready > 0 || hasTasks ? 0 : emptyLooks + 1;
+        if (emptyLooks < MOST_EMPTY_LOOKS) {
+            return ready;
+        }
+        emptyLooks = MOST_EMPTY_LOOKS;
+        return SELECT;
     }
 }

@@ -7,6 +7,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.MeterBinder;
 import io.waybill.storage.PacedPolling;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.function.Supplier;
 import jdk.management.VirtualThreadSchedulerMXBean;
@@ -20,11 +21,12 @@ public final class Batching implements MeterBinder, AutoCloseable {
     private static final Duration IDLE_TICK = Duration.ofMillis(100);
 
     /** The kernel counts CPU in hundredths of a second, so it is read less often. */
-    private static final int TICKS_PER_READING = 20;
+    private static final long NANOS_PER_READING = Duration.ofMillis(200).toNanos();
 
     private final VirtualThreadSchedulerMXBean scheduler =
             ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class);
     private final OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+    private final OwnCores cores = new OwnCores(Path.of("/proc"));
     private final BatchingPolicy policy = new BatchingPolicy(Threads.USUAL_CARRIERS);
     private final Thread thread = Thread.ofPlatform().name("batching").daemon().unstarted(this::run);
     private final Supplier<Duration> storageTime;
@@ -55,18 +57,19 @@ public final class Batching implements MeterBinder, AutoCloseable {
 
     private void run() {
         try {
-            for (long tick = 0; ; tick++) {
+            for (long readAt = System.nanoTime(); ; ) {
                 long started = Threads.started();
                 long spared = Threads.spared();
                 long since = System.nanoTime();
-                Thread.sleep(policy.isBusy() ? BUSY_TICK : IDLE_TICK);
+                Thread.sleep(policy.variesCarriers() ? BUSY_TICK : IDLE_TICK);
                 policy.noteRequests(
                         Duration.ofNanos(System.nanoTime() - since),
                         Threads.started() - started,
                         Threads.spared() - spared,
                         scheduler.getQueuedVirtualThreadCount());
-                if (policy.isBusy() && tick % TICKS_PER_READING == 0) {
-                    policy.noteMachine(system.getCpuLoad(), storageTime.get());
+                if (policy.isBusy() && since - readAt >= NANOS_PER_READING) {
+                    readAt = since;
+                    policy.noteMachine(Math.max(system.getCpuLoad(), cores.load()), storageTime.get());
                 }
                 apply(policy.carriers(), policy.pause());
             }

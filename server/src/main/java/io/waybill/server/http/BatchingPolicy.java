@@ -11,19 +11,19 @@ final class BatchingPolicy {
     /** Below this many requests a second too few messages would gather, and their callers would wait for nothing. */
     private static final double BUSY_RATE = 1000;
 
-    private static final int FEWEST_CARRIERS = 2;
-
     /** The queue at which the number of carriers holds still. It takes them about half a millisecond. */
     private static final double QUEUED_PER_CARRIER = 4;
 
     /** How many carriers a sample takes away if it finds no queue, or adds if it finds twice that queue. */
     private static final double CARRIERS_PER_SAMPLE = 0.125;
 
-    // The pause grows from nothing to its longest between these shares of the machine's CPU.
+    // The pause grows from nothing to its longest between these shares of the node's cores.
     private static final double AMPLE_LOAD = 0.55;
     private static final double SHORT_LOAD = 0.8;
 
     private static final Duration LONGEST_PAUSE = Duration.ofMillis(4);
+
+    private static final Duration NOTABLE_PAUSE = Duration.ofNanos(500_000);
 
     /** Clients also wait for storage, so this part of a request's time is little to them. */
     private static final double SHARE_OF_STORAGE_TIME = 1 / 6.0;
@@ -51,12 +51,10 @@ final class BatchingPolicy {
     void noteRequests(Duration elapsed, long started, long onLoops, long queued) {
         rate += SMOOTHING * ((started + onLoops) * 1e9 / elapsed.toNanos() - rate);
         double wanted = carriers + CARRIERS_PER_SAMPLE * (queued / (QUEUED_PER_CARRIER * carriers) - 1);
-        carriers = isBusy() && started > 0
-                ? Math.clamp(wanted, Math.min(FEWEST_CARRIERS, mostCarriers), mostCarriers)
-                : mostCarriers;
+        carriers = isBusy() && started > 0 ? Math.clamp(wanted, fewestCarriers(), mostCarriers) : mostCarriers;
     }
 
-    /** @param load the share of the machine's CPU that is in use, or a negative number or NaN if that is not known */
+    /** @param load the share in use of the CPU that the node can have, or a negative number or NaN if that is not known */
     void noteMachine(double load, Duration storageTime) {
         double shortage = load > AMPLE_LOAD ? Math.min(1, (load - AMPLE_LOAD) / (SHORT_LOAD - AMPLE_LOAD)) : 0;
         double longest = Math.min((double) LONGEST_PAUSE.toNanos(), SHARE_OF_STORAGE_TIME * storageTime.toNanos());
@@ -65,6 +63,16 @@ final class BatchingPolicy {
 
     boolean isBusy() {
         return rate >= BUSY_RATE;
+    }
+
+    /** Whether the number of carriers follows their queue, which then needs frequent samples. */
+    boolean variesCarriers() {
+        return isBusy() && mostCarriers > fewestCarriers();
+    }
+
+    /** A second carrier spares requests the wait for a long one. A node that pauses has made them wait already. */
+    private int fewestCarriers() {
+        return Math.min(pauseNanos < NOTABLE_PAUSE.toNanos() ? 2 : 1, mostCarriers);
     }
 
     int carriers() {

@@ -43,6 +43,14 @@ class BatchingPolicyTest {
     }
 
     @Test
+    void aNodeThatIsShortOfCpuGoesDownToOneCarrier() {
+        policy.noteMachine(0.9, Duration.ofMillis(30));
+        sample(100, 40, 0);
+
+        assertThat(policy.carriers()).isOne();
+    }
+
+    @Test
     void aQueueThatAdmissionAllowsBringsBackEveryCarrier() {
         sample(100, 40, 0);
 

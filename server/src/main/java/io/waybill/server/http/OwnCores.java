@@ -1,0 +1,73 @@
+package io.waybill.server.http;
+
+import com.google.common.base.Splitter;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * How busy the cores are on which the calling thread may run. The JVM knows of a container's limits, but takes a node that
+ * is pinned with {@code taskset} or systemd's {@code CPUAffinity} to have the whole machine.
+ */
+final class OwnCores {
+    private static final String ALLOWED = "Cpus_allowed_list:";
+    private static final Splitter WORDS = Splitter.on(' ').omitEmptyStrings();
+
+    // Columns of a core's line in /proc/stat. Those after the last repeat a part of the others.
+    private static final int IDLE = 4;
+    private static final int WAITING_FOR_DISK = 5;
+    private static final int LAST = 8;
+
+    private final Path proc;
+    private BitSet cores = new BitSet();
+    private long ticks;
+    private long idleTicks;
+
+    OwnCores(Path proc) {
+        this.proc = proc;
+    }
+
+    /** The share that was in use since the last call. It is 0 if that is not known, as on a system other than Linux. */
+    double load() {
+        try {
+            return load(allowed(), Files.readAllLines(proc.resolve("stat")));
+        } catch (IOException _) {
+            return 0;
+        }
+    }
+
+    private double load(BitSet allowed, List<String> stat) {
+        long all = 0;
+        long idle = 0;
+        for (String line : stat) {
+            if (line.startsWith("cpu") && !line.startsWith("cpu ")) {
+                List<String> words = WORDS.splitToList(line.substring("cpu".length()));
+                for (int column = 1; column <= LAST && allowed.get(Integer.parseInt(words.getFirst())); column++) {
+                    long value = Long.parseLong(words.get(column));
+                    all += value;
+                    idle += column == IDLE || column == WAITING_FOR_DISK ? value : 0;
+                }
+            }
+        }
+        double load = allowed.equals(cores) && all > ticks ? 1 - (double) (idle - idleTicks) / (all - ticks) : 0;
+        cores = allowed;
+        ticks = all;
+        idleTicks = idle;
+        return load;
+    }
+
+    private BitSet allowed() throws IOException {
+        BitSet allowed = new BitSet();
+        for (String line : Files.readAllLines(proc.resolve("thread-self/status"))) {
+            if (line.startsWith(ALLOWED)) {
+                for (String range : Splitter.on(',').trimResults().split(line.substring(ALLOWED.length()))) {
+                    List<String> ends = Splitter.on('-').splitToList(range);
+                    allowed.set(Integer.parseInt(ends.getFirst()), Integer.parseInt(ends.getLast()) + 1);
+                }
+            }
+        }
+        return allowed;
+    }
+}
