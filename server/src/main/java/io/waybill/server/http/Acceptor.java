@@ -1,6 +1,8 @@
 package io.waybill.server.http;
 
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelInitializer;
 import io.netty.channel.IoHandlerFactory;
 import io.vertx.core.impl.transports.NioTransport;
 import io.vertx.core.net.TcpConfig;
@@ -8,7 +10,7 @@ import io.vertx.core.transport.Transport;
 import io.waybill.storage.PacedPolling;
 import org.jspecify.annotations.Nullable;
 
-/** The transport of a node's HTTP port. It puts an {@link AcceptQueue} before the event loops, and paces their polling. */
+/** The transport of a node's HTTP port. It puts an {@link AcceptQueue} and a {@link LoopChooser} before the event loops, and paces their polling. */
 public final class Acceptor extends NioTransport implements Transport {
     private final Listener.Limits limits;
 
@@ -19,7 +21,12 @@ public final class Acceptor extends NioTransport implements Transport {
     @Override
     public void configure(TcpConfig config, boolean domainSocket, ServerBootstrap bootstrap) {
         super.configure(config, domainSocket, bootstrap);
-        bootstrap.handler(new AcceptQueue(limits));
+        bootstrap.handler(new ChannelInitializer<>() {
+            @Override
+            protected void initChannel(Channel port) {
+                port.pipeline().addLast(new AcceptQueue(limits), new LoopChooser(bootstrap.config()));
+            }
+        });
     }
 
     @Override

@@ -115,7 +115,7 @@ public final class Listener {
             Exchange.hangUp(request, Exchange.sendAway(CROWDED));
             return;
         }
-        if (draining || isOneTooMany) {
+        if (draining || isOneTooMany || LoopChooser.shouldMove(((ConnectionBase) request.connection()).channel())) {
             request.response().putHeader(HttpHeaders.CONNECTION, HttpHeaders.CLOSE);
         }
         Duration waited = WaitingSocket.takeWait(((ConnectionBase) request.connection()).channel());
