@@ -21,11 +21,7 @@ public final class PacedPolling implements SelectStrategy {
     private static final SelectStrategy PROMPT = DefaultSelectStrategyFactory.INSTANCE.newSelectStrategy();
     private static volatile Duration pause = Duration.ZERO;
 
-    /** A loop that has found its sockets quiet so often in a row sleeps until it is woken. */
-    private static final int MOST_EMPTY_LOOKS = 4;
-
     private long lookedAt = System.nanoTime();
-    private int emptyLooks;
 
     public static Duration pause() {
         return pause;
@@ -45,11 +41,6 @@ public final class PacedPolling implements SelectStrategy {
         lookedAt = System.nanoTime();
         // Until a loop has slept on its sockets again, those who bring it tasks make no system call to wake it.
         int ready = poll.get();
-        emptyLooks = ready > 0 || hasTasks ? 0 : emptyLooks + 1;
-        if (emptyLooks < MOST_EMPTY_LOOKS) {
-            return ready;
-        }
-        emptyLooks = MOST_EMPTY_LOOKS;
-        return SELECT;
+        return ready > 0 || hasTasks ? ready : SELECT;
     }
 }

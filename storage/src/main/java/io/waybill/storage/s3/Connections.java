@@ -1,5 +1,7 @@
 package io.waybill.storage.s3;
 
+import io.netty.util.concurrent.SingleThreadEventExecutor;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
 import io.netty.channel.EventLoop;
@@ -34,10 +36,13 @@ final class Connections implements AutoCloseable {
             .limit(LOOP_COUNT)
             .toList();
 
-    /** A further loop is used only beyond this many requests: a busy one is awake already, and batches its work. */
-    private static final int REQUESTS_PER_LOOP = 128;
+    /**
+     * A further loop is used only while so many tasks wait for each earlier one. A loop that is awake already batches its work,
+     * and requests that only wait for slow storage cost it nothing.
+     */
+    private static final int MOST_WAITING_TASKS = 48;
 
-    private final AtomicInteger underWay = new AtomicInteger();
+    private final AtomicIntegerArray underWay = new AtomicIntegerArray(LOOP_COUNT);
     private final Map<Host, List<Pool>> pools = new ConcurrentHashMap<>();
     private final Supplier<SslContext> tls = Suppliers.memoize(Connections::newTlsContext);
     private final Pool.Resolver resolver;
@@ -65,8 +70,13 @@ final class Connections implements AutoCloseable {
 
     /** The loop on which a new request is to make all of its tries. */
     EventLoop chooseLoop() {
-        int loops = Math.min(1 + underWay.get() / Math.min(REQUESTS_PER_LOOP, connectionsPerLoop), LOOP_COUNT);
-        return LOOPS.get(ThreadLocalRandom.current().nextInt(loops));
+        for (int index = 0; index < LOOP_COUNT; index++) {
+            int waiting = ((SingleThreadEventExecutor) LOOPS.get(index)).pendingTasks();
+            if (waiting < MOST_WAITING_TASKS && waiting + underWay.get(index) < connectionsPerLoop) {
+                return LOOPS.get(index);
+            }
+        }
+        return LOOPS.get(ThreadLocalRandom.current().nextInt(LOOP_COUNT));
     }
 
     /** To be called on a {@linkplain #chooseLoop loop}. The result completes there, at the latest when the try times out. */
@@ -75,10 +85,11 @@ final class Connections implements AutoCloseable {
             return CompletableFuture.failedFuture(new IOException("The client is closed"));
         }
         Exchange exchange = new Exchange(request, headers, loop, timeoutMs);
-        underWay.incrementAndGet();
-        var _ = exchange.result.whenComplete((_, _) -> underWay.decrementAndGet());
+        int index = LOOPS.indexOf(loop);
+        underWay.incrementAndGet(index);
+        var _ = exchange.result.whenComplete((_, _) -> underWay.decrementAndGet(index));
         pools.computeIfAbsent(new Host(request.host(), request.port(), request.secure()), this::newPools)
-                .get(LOOPS.indexOf(loop))
+                .get(index)
                 .send(exchange);
         return exchange.result;
     }
