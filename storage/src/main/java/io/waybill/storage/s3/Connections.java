@@ -1,7 +1,5 @@
 package io.waybill.storage.s3;
 
-import io.netty.util.concurrent.SingleThreadEventExecutor;
-import java.util.concurrent.atomic.AtomicIntegerArray;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
 import io.netty.channel.EventLoop;
@@ -10,6 +8,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.SingleThreadEventExecutor;
 import io.waybill.storage.PacedPolling;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -20,7 +19,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLException;

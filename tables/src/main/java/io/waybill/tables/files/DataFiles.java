@@ -1,9 +1,9 @@
 package io.waybill.tables.files;
 
 import static com.google.common.base.Preconditions.checkState;
-import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
+import io.waybill.ledger.NonBlocking;
 import io.waybill.protocol.AsyncFileIO;
 import io.waybill.tables.Refusal;
 import java.util.Collection;
@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.ObjLongConsumer;
+import java.util.function.Supplier;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.SupportsPrefixOperations;
 
@@ -38,50 +39,70 @@ public final class DataFiles {
      * @param stated the sizes to compare, by location
      */
     public FileCheck check(List<String> locations, Map<String, Long> stated) {
-        if (warehouse.checksDataFiles()
+        Map<String, Long> corrections = new ConcurrentHashMap<>();
+        ObjLongConsumer<String> compare = (location, size) -> {
+            Long wanted = stated.get(location);
+            if (wanted != null && contradicts(location, size, wanted)) {
+                if (size == 0) {
+                    throw Refusal.missing(location, "File " + location + " is empty");
+                }
+                corrections.put(location, size);
+            }
+        };
+        boolean overlaps = warehouse.checksDataFiles()
                 && !locations.isEmpty()
                 && locations.size() <= FEW_FILES
-                && passesOwed.get() == 0) {
-            return new FileCheck(areAsStated(locations, stated).thenCompose(passed -> {
-                if (passed) {
-                    return CompletableFuture.completedFuture(Map.of());
-                }
-                Map<String, Long> corrections = new ConcurrentHashMap<>();
-                return warehouse
-                        .parallel()
-                        .start(() -> corrections.putAll(checkAndCount(locations, stated)))
-                        .thenApply(_ -> corrections);
-            }));
-        }
+                && passesOwed.get() == 0;
+        CompletableFuture<Void> measured =
+                overlaps ? beginToMeasure(locations, compare) : measureNow(locations, compare);
+        return new FileCheck(measured.thenApply(_ -> corrections).whenComplete((_, failure) -> {
+            if (failure != null || !corrections.isEmpty()) {
+                distrust();
+            } else if (!overlaps) {
+                passesOwed.updateAndGet(owed -> Math.max(0, owed - 1));
+            }
+        }));
+    }
+
+    private CompletableFuture<Void> measureNow(List<String> locations, ObjLongConsumer<String> sizes) {
         try {
-            return new FileCheck(CompletableFuture.completedFuture(checkAndCount(locations, stated)));
+            measure(locations, sizes);
+            return CompletableFuture.completedFuture(null);
         } catch (Refusal refusal) {
             // Not yet, so that a writer is first told of a file that it may not name, whether or not that exists.
-            return new FileCheck(CompletableFuture.failedFuture(refusal));
+            return CompletableFuture.failedFuture(refusal);
+        } catch (RuntimeException e) {
+            distrust();
+            throw e;
         }
     }
 
-    /** Passes the usual files without a thread. False leaves the verdict, and its reason, to {@link #checkAndCount}. */
-    private CompletableFuture<Boolean> areAsStated(List<String> locations, Map<String, Long> stated) {
+    /** The usual file needs no thread: its size is judged where storage's answer arrives. */
+    private CompletableFuture<Void> beginToMeasure(List<String> locations, ObjLongConsumer<String> sizes) {
         if (!(io instanceof AsyncFileIO async) || !Iterables.all(locations, this::isPlainlyInside)) {
-            return CompletableFuture.completedFuture(false);
+            return warehouse.parallel().start(() -> measure(locations, sizes));
         }
-        CompletableFuture<Boolean> all = null;
-        for (String location : locations) {
-            Long wanted = stated.get(location);
-            CompletableFuture<Boolean> one = StorageException.from(location, async::beginSizeOf)
-                    .thenApply(size -> size.orElse(0) > 0 && (wanted == null || wanted == size.getAsLong()));
-            all = all == null ? one : all.thenCombine(one, Boolean::logicalAnd);
+        CompletableFuture<?>[] all = new CompletableFuture<?>[locations.size()];
+        for (int i = 0; i < all.length; i++) {
+            String location = locations.get(i);
+            all[i] = StorageException.from(location, async::beginSizeOf).thenCompose(size -> {
+                Supplier<OptionalLong> verdict = () -> {
+                    report(location, size, sizes);
+                    return size;
+                };
+                return NonBlocking.attempt(verdict) != null
+                        ? CompletableFuture.completedFuture(size)
+                        : warehouse.parallel().supply(verdict);
+            });
         }
-        return requireNonNull(all).whenComplete((_, failure) -> {
-            if (failure != null) {
-                distrust();
-            }
-        });
+        return CompletableFuture.allOf(all);
     }
 
     private boolean isPlainlyInside(String location) {
-        return warehouse.contains(location) && Locations.isStorable(location) && !Warehouse.isAmbiguous(location);
+        return warehouse.contains(location)
+                && !warehouse.mayBeLinked(location)
+                && Locations.isStorable(location)
+                && !Warehouse.isAmbiguous(location);
     }
 
     /** For when a check has failed, or has taken so long that its commit had to leave the queue. */
@@ -89,33 +110,13 @@ public final class DataFiles {
         passesOwed.set(PASSES_TO_REGAIN_TRUST);
     }
 
-    private Map<String, Long> checkAndCount(List<String> locations, Map<String, Long> stated) {
-        Map<String, Long> corrections = new ConcurrentHashMap<>();
-        boolean passed = false;
-        try {
-            measure(locations, (location, size) -> {
-                if (!stated.containsKey(location) || !contradicts(location, size, stated.get(location))) {
-                    return;
-                }
-                if (size == 0) {
-                    throw Refusal.missing(location, "File " + location + " is empty");
-                }
-                corrections.put(location, size);
-            });
-            passed = corrections.isEmpty();
-            return corrections;
-        } finally {
-            if (passed) {
-                passesOwed.updateAndGet(owed -> Math.max(0, owed - 1));
-            } else {
-                distrust();
-            }
-        }
-    }
-
     private boolean contradicts(String location, long size, long stated) {
+        if (size > 0 && size == stated) {
+            return false;
+        }
+        NonBlocking.leave();
         // A gateway that does not tell sizes gives 0.
-        if (size > 0 ? size == stated : warehouse.readStart(location, 1).length > 0) {
+        if (size == 0 && warehouse.readStart(location, 1).length > 0) {
             return false;
         }
         confirmByListing(location, size);
@@ -163,17 +164,26 @@ public final class DataFiles {
                     .forEach(it -> Links.requireOwnName(it, warehouse.roots()));
             return;
         }
-        warehouse.parallel().forEach(locations.stream().distinct().toList(), location -> {
-            boolean inside = warehouse.contains(location);
-            OptionalLong size = inside ? warehouse.sizeOf(location) : OptionalLong.empty();
-            if (size.isEmpty()) {
-                throw Refusal.missing(
-                        location,
-                        "File %s %s. The node setting check-data-files=false admits files unchecked"
-                                .formatted(location, inside ? "does not exist" : "is outside the warehouse"));
-            }
-            Links.requireOwnName(location, warehouse.roots());
-            sizes.accept(location, size.getAsLong());
-        });
+        warehouse
+                .parallel()
+                .forEach(
+                        locations.stream().distinct().toList(),
+                        location -> report(
+                                location,
+                                warehouse.contains(location) ? warehouse.sizeOf(location) : OptionalLong.empty(),
+                                sizes));
+    }
+
+    private void report(String location, OptionalLong size, ObjLongConsumer<String> sizes) {
+        if (size.isEmpty()) {
+            throw Refusal.missing(
+                    location,
+                    "File %s %s. The node setting check-data-files=false admits files unchecked"
+                            .formatted(
+                                    location,
+                                    warehouse.contains(location) ? "does not exist" : "is outside the warehouse"));
+        }
+        Links.requireOwnName(location, warehouse.roots());
+        sizes.accept(location, size.getAsLong());
     }
 }
