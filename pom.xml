@@ -26,6 +26,7 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>25</maven.compiler.release>
     <iceberg.version>1.12.0</iceberg.version>
+    <spark.version>4.1.4</spark.version>
     <argLine>@../testing/jvm.options</argLine>
     <output>target</output>
     <!-- Test classes of one module that Maven runs at once. -->

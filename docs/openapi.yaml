@@ -462,6 +462,160 @@ paths:
         '404': { $ref: '#/components/responses/Refused' }
         5XX: { $ref: '#/components/responses/Unknown' }
 
+  /v1/transactions/publish:
+    post:
+      operationId: publish
+      summary: Fast-forward main to a branch in several tables, all or none
+      description: A table whose main has the branch's head already stays as it is. One whose main has other commits gets all of them 400.
+      parameters:
+        - $ref: '#/components/parameters/Key'
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [branch, table-changes]
+              properties:
+                branch: { type: string }
+                table-changes:
+                  type: array
+                  minItems: 1
+                  maxItems: 1000
+                  items:
+                    type: object
+                    required: [identifier]
+                    properties:
+                      identifier: { type: object, description: Iceberg's TableIdentifier. }
+                      snapshot-id: { type: integer, format: int64, description: The snapshot that the branch must be at. }
+      responses:
+        '204': { description: Main has the branch's head in every table. }
+        4XX: { $ref: '#/components/responses/Refused' }
+        5XX: { $ref: '#/components/responses/Unknown' }
+
+  /v1/sources:
+    post:
+      operationId: storeSource
+      summary: Name another catalog, for the nodes to mirror
+      description: For admins of the cluster. Settings with a known source's name, type, `uri` and `warehouse` replace that one's.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [name, properties]
+              properties:
+                name: { type: string }
+                properties: { type: object, description: Those of Iceberg's client for it. }
+      responses:
+        '200': { description: The source's id as `source`. }
+        4XX: { $ref: '#/components/responses/Refused' }
+        5XX: { $ref: '#/components/responses/Unknown' }
+
+  /v1/namespaces/{namespace}/mirrors:
+    parameters:
+      - $ref: '#/components/parameters/Namespace'
+    post:
+      operationId: mirror
+      summary: Mirror a source's table
+      description: For admins of the cluster.
+      parameters:
+        - $ref: '#/components/parameters/Key'
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [name, source, original]
+              properties:
+                name: { type: string }
+                source: { type: string }
+                original: { type: object, description: Its TableIdentifier in the source. }
+      responses:
+        '200': { description: Whether the mirror is new as `created`. }
+        4XX: { $ref: '#/components/responses/Refused' }
+        5XX: { $ref: '#/components/responses/Unknown' }
+
+  /v1/mirrors:
+    get:
+      operationId: listMirrors
+      summary: List the mirrors, and the tables whose sources are watched for forks
+      responses:
+        '200':
+          description: In `tables`, each one's `namespace`, `name`, `stage`, `source` and `original`, and its `last-file` and `fork-file` if it has them.
+        4XX: { $ref: '#/components/responses/Refused' }
+        5XX: { $ref: '#/components/responses/Unknown' }
+
+  /v1/namespaces/{namespace}/tables/{table}/cut-over:
+    parameters:
+      - $ref: '#/components/parameters/Namespace'
+      - $ref: '#/components/parameters/Table'
+    post:
+      operationId: cutOver
+      summary: Make a mirror a table of this catalog
+      description: For admins of the cluster. It takes `accept-loss` as a register does. The source's table is dropped by the next check.
+      parameters:
+        - $ref: '#/components/parameters/Key'
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                source-stopped: { type: boolean, description: The source's writers and maintenance have stopped. So it is not closed. }
+      responses:
+        '204': { description: The table is this catalog's. }
+        4XX: { $ref: '#/components/responses/Refused' }
+        5XX: { $ref: '#/components/responses/Unknown' }
+
+  /v1/namespaces/{namespace}/tables/{table}/source/check:
+    parameters:
+      - $ref: '#/components/parameters/Namespace'
+      - $ref: '#/components/parameters/Table'
+    post:
+      operationId: checkSource
+      summary: Ask the source of a table that was cut over for later commits
+      responses:
+        '200': { description: As for `/v1/mirrors`. }
+        4XX: { $ref: '#/components/responses/Refused' }
+        5XX: { $ref: '#/components/responses/Unknown' }
+
+  /v1/namespaces/{namespace}/tables/{table}/source:
+    parameters:
+      - $ref: '#/components/parameters/Namespace'
+      - $ref: '#/components/parameters/Table'
+    delete:
+      operationId: forgetSource
+      summary: Stop watching that source, and forget any fork
+      parameters:
+        - $ref: '#/components/parameters/Key'
+      responses:
+        '204': { description: It is no longer watched. }
+        4XX: { $ref: '#/components/responses/Refused' }
+        5XX: { $ref: '#/components/responses/Unknown' }
+
+  /v1/metadata-file:
+    post:
+      operationId: readMetadataFile
+      summary: Read a table's or view's metadata file from the warehouse
+      description: For admins of the warehouse, so that an import needs no keys to storage.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [metadata-location]
+              properties:
+                metadata-location: { type: string }
+      responses:
+        '200': { description: The file's JSON. }
+        4XX: { $ref: '#/components/responses/Refused' }
+        5XX: { $ref: '#/components/responses/Unknown' }
+
   /v1/tables/load:
     post:
       operationId: loadTables

@@ -16,6 +16,7 @@
     <module>spark</module>
     <module>flink</module>
     <module>trino</module>
+    <module>sources</module>
     <module>suite</module>
   </modules>
 

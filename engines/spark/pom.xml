@@ -19,7 +19,7 @@
     <dependency>
       <groupId>org.apache.spark</groupId>
       <artifactId>spark-sql_2.13</artifactId>
-      <version>4.1.4</version>
+      <version>${spark.version}</version>
     </dependency>
     <dependency>
       <groupId>org.apache.iceberg</groupId>

@@ -11,7 +11,12 @@ import pytest
 import requests
 from conftest import Cluster, Gateway
 from pyiceberg.catalog import Catalog, load_catalog
-from pyiceberg.exceptions import CommitFailedException, CommitStateUnknownException, ServiceUnavailableError
+from pyiceberg.exceptions import (
+    BadRequestError,
+    CommitFailedException,
+    CommitStateUnknownException,
+    ServiceUnavailableError,
+)
 from pyiceberg.table import StaticTable, Table
 
 from waybill import WaybillCatalog
@@ -253,3 +258,27 @@ def test_a_bad_or_silent_address_is_named(gateway: Gateway) -> None:
         uri = f"http://127.0.0.1:{closed.getsockname()[1]}"
         with pytest.raises(ServiceUnavailableError, match=uri):
             WaybillCatalog("freight", **{"uri": uri, "waybill.read-deadline-ms": "200"})
+
+
+def test_branches_are_published_together_and_only_as_audited(catalog: WaybillCatalog, name: str) -> None:
+    names = [name, name + "2"]
+    heads = {}
+    for each in names:
+        table = catalog.create_table(each, SCHEMA)
+        table.append(rows(1))
+        table.manage_snapshots().create_branch(table.refs()["main"].snapshot_id, "audit").commit()
+        table.append(rows(2), branch="audit")
+        heads[each] = catalog.load_table(each).refs()["audit"].snapshot_id
+
+    def counts() -> list[int]:
+        return [catalog.load_table(each).scan().count() for each in names]
+
+    with pytest.raises(BadRequestError, match="and not at 1"):
+        catalog.publish("audit", heads | {names[1]: 1})
+    with pytest.raises(TypeError, match="list of names"):
+        catalog.publish("audit", name)
+    assert counts() == [1, 1]
+
+    catalog.publish("audit", heads)
+    catalog.publish("audit", names)
+    assert counts() == [2, 2]

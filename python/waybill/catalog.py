@@ -339,6 +339,21 @@ class WaybillCatalog(RestCatalog):
         tables = [self._table_at(name, version) for name, version in zip(names, answer["tables"], strict=True)]
         return LoadedTables(tables, answer["cursor"])
 
+    def publish(self, branch: str, tables: Iterable[str | Identifier] | Mapping[Any, int]) -> None:
+        """Fast-forwards main to a branch in several tables, all or none. It is safe to call again.
+
+        A mapping also gives the snapshot that each table's branch must still be at.
+        """
+        if isinstance(tables, str):
+            raise TypeError("tables is a list of names, or a mapping from names to snapshot ids")
+        changes = []
+        for table in tables:
+            name = self._table_name(table)
+            audited = tables[table] if isinstance(tables, Mapping) else None
+            changes.append({"identifier": {"namespace": name[:-1], "name": name[-1]}, "snapshot-id": audited})
+        errors: dict[int, type[Exception]] = {404: NoSuchTableError, 409: CommitFailedException}
+        self._call("POST", self.url("transactions/publish"), errors, json={"branch": branch, "table-changes": changes})
+
     def events(self, namespace: str | Identifier = (), name: str | None = None) -> Events:
         """The changes to all that the caller may read, to a namespace and all below it, or to one name in it."""
         scope = {"namespace": "\x1f".join(self.identifier_to_tuple(namespace)), "name": name}
@@ -401,7 +416,7 @@ class WaybillCatalog(RestCatalog):
             response.raise_for_status()
         except HTTPError as error:
             _handle_non_200_response(error, errors)
-        return response.json()
+        return response.json() if response.content else None
 
     @staticmethod
     def _delete_old_metadata(io: FileIO, base: TableMetadata, metadata: TableMetadata) -> None:

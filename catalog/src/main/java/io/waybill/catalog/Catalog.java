@@ -222,10 +222,9 @@ public final class Catalog {
                 case CREATE_TABLE, REGISTER_TABLE ->
                     TableIdentifier.of(
                             request.namespace(), peek(request, "/name").asText());
+                case PUBLISH -> FormatLevel.inForce(ledger.rows()).forwardsPublications() ? routeOfTransaction(request) : null;
                 case COMMIT_TRANSACTION, APPEND_TRANSACTION ->
-                    !has(request, "/table-changes/1")
-                            ? TableIdentifierParser.fromJson(peek(request, "/table-changes/0/identifier"))
-                            : Ownership.TRANSACTIONS;
+routeOfTransaction(request);
                 default -> null;
             };
         } catch (IOException | RuntimeException _) {
@@ -482,6 +481,7 @@ public final class Catalog {
             case APPEND_TRANSACTION -> writes.appendTransaction(request, body.require(), ticket);
             case COMMIT_TABLE -> writes.commitTable(request, body.require(), ticket);
             case COMMIT_TRANSACTION -> writes.commitTransaction(request, body.require(), ticket);
+            case PUBLISH -> writes.publish(request, body.require(), ticket);
             case CREATE_TABLE -> writes.create(request, body.require(), ticket);
             case REGISTER_TABLE -> writes.register(request, body.require(), ticket);
             case MIRROR_TABLE -> mirrors.create(request, body.require(), ticket);
@@ -544,6 +544,12 @@ public final class Catalog {
     private Reply synced(Function<Rows, Reply> reader) {
         Parallel.await(ledger.sync());
         return ledger.read(reader);
+    }
+
+    private static TableIdentifier routeOfTransaction(Request request) throws IOException {
+        return has(request, "/table-changes/1")
+                ? Ownership.TRANSACTIONS
+                : TableIdentifierParser.fromJson(peek(request, "/table-changes/0/identifier"));
     }
 
     private static boolean has(Request request, String pointer) throws IOException {

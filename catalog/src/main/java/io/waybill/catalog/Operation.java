@@ -48,7 +48,8 @@ public enum Operation {
     CUT_OVER(true),
     CHECK_SOURCE(false),
     FORGET_SOURCE(true),
-    READ_METADATA_FILE(false);
+    READ_METADATA_FILE(false),
+    PUBLISH(true);
 
     private final boolean mutates;
 

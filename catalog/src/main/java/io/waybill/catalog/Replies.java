@@ -41,7 +41,7 @@ final class Replies {
                 Reply body = switch (request.operation()) {
                     case APPEND, APPEND_TRANSACTION ->
                         reads.afterAppend(request, sent, committed.describe(), decision.tables());
-                    case COMMIT_TRANSACTION, CUT_OVER -> Reply.noContent();
+                    case COMMIT_TRANSACTION, PUBLISH, CUT_OVER -> Reply.noContent();
                     case CREATE_TABLE, REGISTER_TABLE -> reads.configure(table.get(), request, receipt);
                     default -> table.get();
                 };

@@ -23,7 +23,7 @@ final class Subject {
                 new Name(namespace, request.name());
             case CREATE_TABLE, REGISTER_TABLE ->
                 new Name(namespace, body.path("name").asText());
-            case COMMIT_TRANSACTION, APPEND_TRANSACTION -> read(body.at("/table-changes/0/identifier"));
+            case COMMIT_TRANSACTION, APPEND_TRANSACTION, PUBLISH -> read(body.at("/table-changes/0/identifier"));
             case RENAME_TABLE -> read(body.path("source"));
             default -> null;
         };

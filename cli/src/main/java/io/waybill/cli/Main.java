@@ -1,5 +1,7 @@
 package io.waybill.cli;
 
+import io.waybill.cli.admin.PublishCommand;
+import io.waybill.cli.admin.NamespaceCommands;
 import io.waybill.cli.admin.BackupCommands;
 import io.waybill.cli.admin.ClusterCommands;
 import io.waybill.cli.admin.CutOverCommand;
@@ -41,7 +43,9 @@ import picocli.CommandLine.ScopeType;
             ClusterCommands.class,
             MemberCommands.class,
             WarehouseCommands.class,
+            NamespaceCommands.class,
             TableCommands.class,
+            PublishCommand.class,
             UpkeepCommands.class,
             PropertiesCommand.class,
             EventsCommand.class,

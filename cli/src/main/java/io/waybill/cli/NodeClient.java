@@ -1,5 +1,8 @@
 package io.waybill.cli;
 
+import com.google.common.base.CharMatcher;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.util.UUID;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -42,6 +45,7 @@ public final class NodeClient {
             Pattern.compile("^/v1/(w-\\w+/)?(oauth|admin/(principals|groups|grants))");
     private static final Pattern OF_A_WAREHOUSE =
             Pattern.compile("^/v1/(?!oauth/|nodes|config|admin/(?!principals|groups|grants|slow-commits))");
+    private static final int MAX_SENDINGS = 4;
     private static final Duration READINESS_WAIT = Duration.ofSeconds(5);
 
     private final List<URI> nodes;
@@ -121,17 +125,58 @@ public final class NodeClient {
     }
 
     public JsonNode post(String path, Map<String, ?> body) {
-        String json = JsonUtil.mapper().valueToTree(body).toString();
-        return change(HttpRequest.newBuilder().POST(BodyPublishers.ofString(json)), path);
+        return call(keyed(posting(body), newKey()), path, false);
+    }
+
+    /** For the catalog's changes, which their key decides once. So it goes on to the other nodes if the outcome is unknown. */
+    public JsonNode postOnce(String path, Map<String, ?> body) {
+        return postOnce(path, body, newKey());
+    }
+
+    /** The same under a key that the caller keeps. */
+    public JsonNode postOnce(String path, Map<String, ?> body, UUID key) {
+        try {
+            return persist(keyed(posting(body), key), path);
+        } catch (Failure.Unavailable e) {
+            throw new Failure("%s. The change may still take effect, which `waybill key %s` tells."
+                    .formatted(CharMatcher.is('.').trimTrailingFrom(String.valueOf(e.getMessage())), key), e);
+        }
+    }
+
+    /** For a POST that can be repeated without a key. */
+    public JsonNode ask(String path, Map<String, ?> body) {
+        return persist(posting(body), path);
+    }
+
+    private JsonNode persist(HttpRequest.Builder request, String path) {
+        for (int sendings = 1; ; sendings++) {
+            List<URI> order = new ArrayList<>(nodes);
+            Collections.rotate(order, 1 - sendings);
+            try {
+                return new NodeClient(order, timeout, http, token, prefix).call(request.copy(), path, true);
+            } catch (Failure.Unavailable e) {
+                if (sendings == MAX_SENDINGS) {
+                    throw e;
+                }
+                Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(250L << sendings));
+            }
+        }
+    }
+
+    public static UUID newKey() {
+        return Keys.mint(System.currentTimeMillis(), new SecureRandom());
     }
 
     public JsonNode delete(String path) {
-        return change(HttpRequest.newBuilder().DELETE(), path);
+        return call(keyed(HttpRequest.newBuilder().DELETE(), newKey()), path, false);
     }
 
-    private JsonNode change(HttpRequest.Builder request, String path) {
-        String key = Keys.mint(System.currentTimeMillis(), new SecureRandom()).toString();
-        return call(request.header("Content-Type", "application/json").header(Headers.KEY, key), path, false);
+    private static HttpRequest.Builder posting(Map<String, ?> body) {
+        return HttpRequest.newBuilder().header("Content-Type", "application/json").POST(BodyPublishers.ofString(JsonUtil.mapper().valueToTree(body).toString()));
+    }
+
+    private static HttpRequest.Builder keyed(HttpRequest.Builder request, UUID key) {
+        return request.header(Headers.KEY, key.toString());
     }
 
     /** A change moves on to the next node only if it cannot have reached this one. */

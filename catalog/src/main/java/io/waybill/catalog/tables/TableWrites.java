@@ -1,5 +1,7 @@
 package io.waybill.catalog.tables;
 
+import io.waybill.tables.state.TableState;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
@@ -157,6 +159,31 @@ public final class TableWrites {
                                 (update, json) -> standard(request, update.identifier(), update, json, aged, false))
                         .toList(),
                 aged);
+    }
+
+    /** Becomes a standard transaction, which is held to all that those are. */
+    public Decision publish(Request request, JsonNode body, Ticket ticket) {
+        List<Publication> parts = Publication.allIn(body);
+        List<TableIdentifier> names = parts.stream().map(Publication::name).toList();
+        requireTransaction(names);
+        Parallel.await(ledger.sync());
+        checks.beforeCommit(names);
+        List<UpdateTableRequest> commits = parts.stream().map(part -> part.on(committed(part.name()), ledger.rows())).toList();
+        if (commits.stream().allMatch(it -> it.updates().isEmpty())) {
+            return decider.transact(ticket, _ -> Outcome.done());
+        }
+        List<TableChange> changes = commits.stream()
+                .map(it -> standard(request, it.identifier(), it, MissingNode.getInstance(), false, false))
+                .toList();
+        return commit(request, ticket, changes, false);
+    }
+
+    private TableState committed(TableIdentifier name) {
+        TableState table = pipeline.committed(Names.requireTable(ledger.rows().get(Names.key(name)), name));
+        if (table == null) {
+            throw Names.noSuchTable(name);
+        }
+        return table;
     }
 
     public Decision append(Request request, JsonNode body, Ticket ticket) {
@@ -389,11 +416,11 @@ public final class TableWrites {
     }
 
     /** Requirements or a writer outside an {@code append} would silently guard nothing. */
-    private static void requireOnly(JsonNode json, String... fields) {
+    static void requireOnly(JsonNode json, String... fields) {
         json.fieldNames()
                 .forEachRemaining(field -> checkArgument(
                         List.of(fields).contains(field),
-                        "A transaction has no field %s outside a table's append",
+                        "The request cannot have the field %s there",
                         field));
     }
 

@@ -27,7 +27,6 @@ final class Batch {
 
     private static final Duration REPORT_EVERY = Duration.ofSeconds(1);
     private static final int BAR_WIDTH = 24;
-    private static final int MAX_TRIES = 4;
     private static final String CLEAR_LINE = "\r\033[K";
 
     private final PrintWriter out;
@@ -70,20 +69,6 @@ final class Batch {
     static <T> void forEach(Collection<T> items, Consumer<T> job) {
         try (ExecutorService workers = Executors.newFixedThreadPool(AT_ONCE)) {
             items.forEach(item -> workers.execute(() -> job.accept(item)));
-        }
-    }
-
-    /** For a call that does no harm if it comes twice. */
-    static <T> T persistently(Supplier<T> call) {
-        for (int tries = 1; ; tries++) {
-            try {
-                return call.get();
-            } catch (Failure.Unavailable e) {
-                if (tries == MAX_TRIES) {
-                    throw e;
-                }
-                Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(250L << tries));
-            }
         }
     }
 

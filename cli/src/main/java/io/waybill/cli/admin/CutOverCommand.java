@@ -102,8 +102,7 @@ public final class CutOverCommand implements Callable<Integer> {
                         chosen.named(client), "tables", List.of(CUT_OVER, ALREADY_OURS), Names::ofTable, table -> {
                             if (!isCutOver(table)) {
                                 String path = pathOf(table) + "/cut-over?accept-loss=" + acceptsLoss;
-                                var _ = Batch.persistently(
-                                        () -> client.post(path, Map.of("source-stopped", sourceStopped)));
+                                var _ = client.postOnce(path, Map.of("source-stopped", sourceStopped));
                             }
                             JsonNode now;
                             try {
@@ -187,7 +186,7 @@ public final class CutOverCommand implements Callable<Integer> {
 
     /** A name may have been cut over more than once. A fork among those comes first. */
     private static JsonNode check(NodeClient client, JsonNode table) {
-        JsonNode all = Batch.persistently(() -> client.post(pathOf(table) + "/source/check", Map.of()))
+        JsonNode all = client.ask(pathOf(table) + "/source/check", Map.of())
                 .path("tables");
         return all.valueStream().filter(CutOverCommand::isForked).findFirst().orElse(all.path(0));
     }

@@ -242,7 +242,7 @@ final class Import {
             return false;
         }
         Map<String, ?> body = Map.of("name", to.name(), "source", sourceId.get(), "original", Names.identifier(name));
-        return Batch.persistently(() -> nodes.get().post(Names.pathOf(to.namespace()) + "/mirrors", body))
+        return nodes.get().postOnce(Names.pathOf(to.namespace()) + "/mirrors", body)
                 .path("created")
                 .asBoolean();
     }

@@ -95,7 +95,7 @@ final class ImportSource implements Closeable {
 
     /** Fails unless the nodes can read the file. */
     byte[] read(String location) {
-        return Batch.persistently(() -> waybill.get().post("/v1/metadata-file", Map.of("metadata-location", location)))
+        return waybill.get().ask("/v1/metadata-file", Map.of("metadata-location", location))
                 .toString()
                 .getBytes(UTF_8);
     }

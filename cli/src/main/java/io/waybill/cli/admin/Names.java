@@ -43,11 +43,16 @@ final class Names {
 
     /** @param template takes a table's namespace and then its own name */
     static String inUrl(String name, String template) {
+        TableIdentifier table = table(name);
+        return template.formatted(encodeLevels(List.of(table.namespace().levels())), encode(table.name()));
+    }
+
+    static TableIdentifier table(String name) {
         List<String> levels = levels(name);
-        if (levels.size() < 2 || levels.contains("")) {
+        if (levels.size() < 2 || levels.contains("") || name.indexOf(0) >= 0) {
             throw new Failure.Usage("A table is named namespace.table, not '" + name + "'.");
         }
-        return template.formatted(encodeLevels(levels.subList(0, levels.size() - 1)), encode(levels.getLast()));
+        return TableIdentifier.of(levels.toArray(String[]::new));
     }
 
     static String ofNamespace(JsonNode levels) {

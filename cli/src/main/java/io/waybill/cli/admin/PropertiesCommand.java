@@ -66,9 +66,8 @@ public final class PropertiesCommand implements Runnable {
     private JsonNode ofTable(NodeClient client, String name) {
         String path = Names.tablePath(name);
         if (changesAny()) {
-            List<String> levels = Names.levels(name);
             Map<String, Object> change = Map.of(
-                    "identifier", Map.of("namespace", levels.subList(0, levels.size() - 1), "name", levels.getLast()),
+                    "identifier", Names.identifier(Names.table(name)),
                     "requirements", List.of(),
                     "updates", tableUpdates());
             client.post("/v1/transactions/commit", Map.of("table-changes", List.of(change)));

@@ -16,25 +16,14 @@ final class RetiredSink {
     /** Returns that snapshot's id. */
     static long retire(NodeClient client, String table, String sink) {
         long last = lastCommit(client, table, sink);
-        JsonNode metadata =
-                client.get(Names.tablePath(table) + "/changes?newest=1").path("metadata");
-        metadata.path("refs").forEachEntry((name, ref) -> {
+        TableRefs refs = new TableRefs(client, table);
+        refs.all().forEachEntry((name, ref) -> {
             if (ref.path("snapshot-id").asLong() == last) {
                 throw new Failure(
                         "The sink's last commit is the snapshot of " + name + ". Retire it once that has moved on.");
             }
         });
-        List<String> levels = Names.levels(table);
-        Map<String, Object> change = Map.of(
-                "identifier", Map.of("namespace", levels.subList(0, levels.size() - 1), "name", levels.getLast()),
-                "requirements",
-                        List.of(Map.of(
-                                "type",
-                                "assert-table-uuid",
-                                "uuid",
-                                metadata.path("table-uuid").asText())),
-                "updates", List.of(Map.of("action", "remove-snapshots", "snapshot-ids", List.of(last))));
-        client.post("/v1/transactions/commit?sees-all-history=true", Map.of("table-changes", List.of(change)));
+        refs.expire(last);
         return last;
     }
 

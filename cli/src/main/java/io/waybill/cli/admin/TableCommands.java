@@ -21,14 +21,23 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "table", description = "Look at tables, drop them, or bring them back.")
+@Command(name = "table", description = "Look at tables, and rename, tag, roll back, drop or bring back one.")
 public final class TableCommands {
     private static final String TABLE = "NAMESPACE.TABLE";
 
     @Command(description = "List the tables in a namespace and below it, or all of them.")
-    void list(@Mixin Remote remote, @Parameters(paramLabel = "NAMESPACE", arity = "0..1") @Nullable String namespace) {
+    void list(@Mixin Remote remote, @Parameters(paramLabel = "NAMESPACE", arity = "0..1", defaultValue = "") String namespace) {
         ArrayNode rows = Output.object().arrayNode();
-        listInto(rows, remote.client(), namespace == null ? "" : namespace);
+        NodeClient client = remote.client();
+        Consumer<String> listTables = name -> forEachListed(
+                client,
+                "/v1/namespaces/" + Names.encodeNamespace(name) + "/tables?",
+                "identifiers",
+                table -> rows.addObject().put("table", Names.ofTable(table)).setAll((ObjectNode) table));
+        if (!namespace.isEmpty()) {
+            listTables.accept(namespace);
+        }
+        NamespaceCommands.forEachBelow(client, namespace, listTables);
         remote.table(rows, "table");
     }
 
@@ -186,6 +195,35 @@ public final class TableCommands {
         remote.done("Expired the sink's last snapshot, " + expired + ". Do not start the sink again.");
     }
 
+    @Command(description = "Give a table another name, which may be in another namespace.")
+    void rename(@Mixin Remote remote, @Parameters(paramLabel = TABLE) String table, @Parameters(paramLabel = "NEW_NAME") String to) {
+        remote.client().postOnce(
+                "/v1/tables/rename",
+                Map.of("source", Names.identifier(Names.table(table)), "destination", Names.identifier(Names.table(to))));
+        remote.done(table + " is now " + to + ".");
+    }
+
+    @Command(description = "Tag a snapshot, which then does not expire. By default that is main's.")
+    void tag(
+            @Mixin Remote remote,
+            @Parameters(paramLabel = TABLE) String table,
+            @Parameters(paramLabel = "TAG") String tag,
+            @ArgGroup TableRefs.@Nullable Point point) {
+        remote.done("Snapshot %d is tagged %s.".formatted(new TableRefs(remote.client(), table).tag(tag, point), tag));
+    }
+
+    @Command(description = "Remove a tag.")
+    void untag(@Mixin Remote remote, @Parameters(paramLabel = TABLE) String table, @Parameters(paramLabel = "TAG") String tag) {
+        new TableRefs(remote.client(), table).untag(tag);
+        remote.done("The tag " + tag + " is removed.");
+    }
+
+    @Command(name = "rollback", description = "Take main back to one of its ancestors. The schema stays as it is.")
+    void rollBack(@Mixin Remote remote, @Parameters(paramLabel = TABLE) String table, @ArgGroup(multiplicity = "1") TableRefs.Point point) {
+        TableRefs refs = new TableRefs(remote.client(), table);
+        remote.done("Main is at snapshot %d. It was at %d.".formatted(refs.rollBack(point), refs.head()));
+    }
+
     @Command(description = "Drop a table. That can be undone for 24 hours.")
     void drop(
             @Mixin Remote remote,
@@ -212,19 +250,6 @@ public final class TableCommands {
 
     private static JsonNode newest(Remote remote, String table, int snapshots) {
         return remote.client().get(Names.tablePath(table) + "/changes?newest=" + snapshots);
-    }
-
-    private static void listInto(ArrayNode rows, NodeClient client, String namespace) {
-        String encoded = Names.encodeNamespace(namespace);
-        if (!namespace.isEmpty()) {
-            forEachListed(
-                    client,
-                    "/v1/namespaces/" + encoded + "/tables?",
-                    "identifiers",
-                    table -> rows.addObject().put("table", Names.ofTable(table)).setAll((ObjectNode) table));
-        }
-        String children = namespace.isEmpty() ? "/v1/namespaces?" : "/v1/namespaces?parent=" + encoded + "&";
-        forEachListed(client, children, "namespaces", child -> listInto(rows, client, Names.ofNamespace(child)));
     }
 
     static void forEachListed(NodeClient client, String query, String field, Consumer<JsonNode> action) {

@@ -1,5 +1,6 @@
 package io.waybill.engines;
 
+import java.util.HashMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
@@ -91,12 +92,27 @@ final class Engine implements AutoCloseable {
     }
 
     static Engine spark(Site site, Client client, Map<String, String> more) throws IOException {
+        Map<String, String> catalogs = new HashMap<>();
+        more.forEach((key, value) -> catalogs.put("waybill." + key, value));
+        return spark(site, client, catalogs, List.of());
+    }
+
+    /**
+     * With Waybill's client, and further catalogs.
+     *
+     * @param catalogs settings below {@code spark.sql.catalog}
+     */
+    static Engine sparkWithCatalogs(Site site, Map<String, String> catalogs, String... jars) throws IOException {
+        return spark(site, Client.WAYBILL, catalogs, List.of(jars));
+    }
+
+    private static Engine spark(Site site, Client client, Map<String, String> catalogs, List<String> jars) throws IOException {
         List<String> settings = new ArrayList<>();
-        more.forEach((key, value) -> settings.add("-Dspark.sql.catalog.waybill." + key + "=" + value));
+        catalogs.forEach((key, value) -> settings.add("-Dspark.sql.catalog." + key + "=" + value));
         parse(site.snippet("spark", client)).forEach((key, value) -> settings.add("-D" + key + "=" + value));
         // Lifts the guard against removing orphans that are less than a day old.
         settings.add("-Dspark.testing=true");
-        return java("spark", "SparkShell", client, settings).after("USE waybill");
+        return new Engine("spark", javaCommand("spark", "io.waybill.engines.spark.SparkShell", client, settings, jars.toArray(String[]::new))).after("USE waybill");
     }
 
     static Engine flink(Site site, Client client) throws IOException {
@@ -182,7 +198,7 @@ final class Engine implements AutoCloseable {
         return new Engine(module, javaCommand(module, "io.waybill.engines." + module + "." + main, client, options));
     }
 
-    static List<String> javaCommand(String module, String main, Client client, List<String> options)
+    static List<String> javaCommand(String module, String main, Client client, List<String> options, String... jars)
             throws IOException {
         Path target = Checkout.file("engines/" + module + "/target");
         List<String> classPath = new ArrayList<>(
@@ -190,6 +206,7 @@ final class Engine implements AutoCloseable {
         if (client == Client.WAYBILL) {
             classPath.add(Checkout.clientJar().toString());
         }
+        classPath.addAll(List.of(jars));
         List<String> command = new ArrayList<>(
                 List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString()));
         command.addAll(JVM_OPTIONS);

@@ -18,13 +18,14 @@ record KeylessSite(LocalCluster cluster, Minio minio, StsProxy sts, NodeClient a
         return start(mode, Map.of());
     }
 
-    static KeylessSite start(String mode, Map<String, String> settings) throws IOException {
+    static KeylessSite start(String mode, Map<String, String> settings, String... jvmOptions) throws IOException {
         String secret = UUID.randomUUID().toString();
         Minio minio = Minio.start(Checkout.workDirectory("minio"));
         StsProxy sts = new StsProxy(minio.uri());
         ClusterPlan plan = LocalCluster.in(Checkout.workDirectory("cluster"))
                 .brief()
                 .jvmOptions("-Xmx1g")
+                .jvmOptions(jvmOptions)
                 .config("warehouse", Minio.WAREHOUSE)
                 .config("archive.location", Minio.WAREHOUSE + "/kept/archive")
                 .config("archive.retention", "1m")

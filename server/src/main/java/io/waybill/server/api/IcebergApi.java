@@ -93,6 +93,7 @@ public final class IcebergApi {
             route("POST /v1/tables/rename", Operation.RENAME_TABLE),
             route("POST /v1/transactions/commit", Operation.COMMIT_TRANSACTION),
             route("POST /v1/transactions/append", Operation.APPEND_TRANSACTION),
+            route("POST /v1/transactions/publish", Operation.PUBLISH),
             route("GET " + NAMESPACE + "/views", Operation.LIST_VIEWS),
             route("POST " + NAMESPACE + "/views", Operation.CREATE_VIEW),
             route("POST " + NAMESPACE + "/register-view", Operation.REGISTER_VIEW),

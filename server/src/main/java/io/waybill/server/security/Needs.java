@@ -73,7 +73,7 @@ final class Needs {
             case SHOW_UPKEEP, SHOW_ERASURE -> List.of(need(READ, path));
             case LEASE_UPKEEP, RELEASE_UPKEEP, PAUSE_UPKEEP, ERASE_ROWS -> List.of(need(WRITE, path));
             case CREATE_TABLE, CREATE_VIEW -> List.of(need(WRITE, NamedScopes.tableIn(levels, body)));
-            case COMMIT_TRANSACTION, APPEND_TRANSACTION ->
+            case COMMIT_TRANSACTION, APPEND_TRANSACTION, PUBLISH ->
                 NamedScopes.tablesOfTransaction(body).stream()
                         .map(table -> need(WRITE, table))
                         .toList();

@@ -70,10 +70,10 @@ final class OpenSource implements Source, Closeable {
 
     @Override
     public void rename(TableIdentifier from, TableIdentifier to) {
-        var _ = call(source -> {
+        var _ = call(source -> SourceFiles.withBlankTables(() -> {
             source.renameTable(from, to);
             return to;
-        });
+        }));
     }
 
     @Override

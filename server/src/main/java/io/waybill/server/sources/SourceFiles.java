@@ -1,5 +1,9 @@
 package io.waybill.server.sources;
 
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.TableMetadata;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -42,6 +46,12 @@ public final class SourceFiles implements FileIO {
     /** @param reader gives the JSON of a metadata file */
     public static <T> T readingBy(Function<String, byte[]> reader, Supplier<T> work) {
         return ScopedValue.where(READER, reader).call(work::get);
+    }
+
+    /** For a client that loads a table only to see that it exists. */
+    static <T> T withBlankTables(Supplier<T> work) {
+        TableMetadata blank = TableMetadata.newTableMetadata(new Schema(), PartitionSpec.unpartitioned(), "/blank", Map.of());
+        return readingBy(_ -> TableMetadataParser.toJson(blank).getBytes(UTF_8), work);
     }
 
     @Override

@@ -1,0 +1,80 @@
+package io.waybill.catalog.tables;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static org.apache.iceberg.SnapshotRef.MAIN_BRANCH;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.waybill.ledger.Rows;
+import io.waybill.tables.Refusal;
+import io.waybill.tables.state.Lineage;
+import io.waybill.tables.state.TableState;
+import java.util.List;
+import org.apache.iceberg.MetadataUpdate;
+import org.apache.iceberg.SnapshotRef;
+import org.apache.iceberg.SnapshotRefType;
+import org.apache.iceberg.UpdateRequirement;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.catalog.TableIdentifierParser;
+import org.apache.iceberg.rest.requests.UpdateTableRequest;
+import org.apache.iceberg.util.JsonUtil;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One table's part in publishing a branch: a fast-forward of main. The request names no head of main, so that a resend under its key
+ * is the same request, and a rerun without its key finds nothing left to do.
+ *
+ * @param audited the snapshot that the branch must be at, if the caller says
+ */
+record Publication(TableIdentifier name, String branch, @Nullable Long audited) {
+    static List<Publication> allIn(JsonNode body) {
+        return Refusal.ifInvalid(() -> {
+            TableWrites.requireOnly(body, "branch", "table-changes");
+            String branch = JsonUtil.getString("branch", body);
+            checkArgument(!branch.equals(MAIN_BRANCH), "Name the branch that is to be published to main");
+            return JsonUtil.getObjectList("table-changes", body, table -> {
+                TableWrites.requireOnly(table, "identifier", "snapshot-id");
+                return new Publication(
+                        TableIdentifierParser.fromJson(JsonUtil.get("identifier", table)),
+                        branch,
+                        JsonUtil.getLongOrNull("snapshot-id", table));
+            });
+        });
+    }
+
+    /** The standard commit that does it on this version, and on no version whose two refs differ. It has no update if main has the branch's head. */
+    UpdateTableRequest on(TableState table, Rows rows) {
+        SnapshotRef staged = table.refs().get(branch);
+        SnapshotRef main = table.refs().get(MAIN_BRANCH);
+        if (staged == null || !staged.isBranch()) {
+            throw Refusal.failedValidation("%s has no branch %s".formatted(name, branch));
+        }
+        long head = staged.snapshotId();
+        if (audited != null && audited != head) {
+            throw Refusal.failedValidation("The branch %s of %s is at snapshot %d, and not at %d".formatted(branch, name, head, audited));
+        }
+        Long base = main == null ? null : main.snapshotId();
+        Lineage history = table.lineage(rows);
+        boolean isPublished = base != null && isAncestor(history, head, base);
+        if (base != null && !isPublished && !isAncestor(history, base, head)) {
+            throw Refusal.failedValidation(
+                    "The main branch of %s has commits that %s lacks. Start that branch again from main, and repeat its writes"
+                            .formatted(name, branch));
+        }
+        SnapshotRef kept = main == null ? SnapshotRef.branchBuilder(head).build() : main;
+        return UpdateTableRequest.create(
+                name,
+                List.of(
+                        new UpdateRequirement.AssertTableUUID(table.definition().metadata().uuid()),
+                        new UpdateRequirement.AssertRefSnapshotID(MAIN_BRANCH, base),
+                        new UpdateRequirement.AssertRefSnapshotID(branch, head)),
+                isPublished
+                        ? List.of()
+                        : List.of(new MetadataUpdate.SetSnapshotRef(
+                                MAIN_BRANCH, head, SnapshotRefType.BRANCH, kept.minSnapshotsToKeep(), kept.maxSnapshotAgeMs(), kept.maxRefAgeMs())));
+    }
+
+    private static boolean isAncestor(Lineage history, long snapshotId, long descendantId) {
+        Lineage.Landed landed = history.landed(snapshotId);
+        return snapshotId == descendantId || (landed != null && history.isAncestor(landed, descendantId));
+    }
+}

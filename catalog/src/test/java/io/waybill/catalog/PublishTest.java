@@ -1,0 +1,127 @@
+package io.waybill.catalog;
+
+import static io.waybill.catalog.TestCatalog.text;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.waybill.ledger.Command;
+import io.waybill.ledger.ForwardingLedger;
+import io.waybill.ledger.Verdict;
+import io.waybill.protocol.Headers;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.iceberg.SnapshotRef;
+import org.apache.iceberg.Table;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Publishing fast-forwards main in every table or in none, and only to what was audited. */
+class PublishTest {
+    private static final String BOTH = """
+            {"branch": "audit", "table-changes": [
+              {"identifier": {"namespace": ["db"], "name": "a"}}, {"identifier": {"namespace": ["db"], "name": "b"}}]}""";
+
+    private final TestCatalog catalog = new TestCatalog();
+    private final Table a = catalog.create("a", Map.of());
+    private final Table b = catalog.create("b", Map.of());
+    private long base;
+
+    /** One table's main has a snapshot, and the other has no main yet. */
+    @BeforeEach
+    void writeToTheBranches() {
+        base = catalog.append("a");
+        a.refresh();
+        a.manageSnapshots().setMinSnapshotsToKeep(SnapshotRef.MAIN_BRANCH, 7).commit();
+        List.of(a, a, b).forEach(this::stage);
+    }
+
+    @Test
+    void mainGetsEachBranchsHeadAndKeepsItsRetention() {
+        assertThat(catalog.send(Operation.PUBLISH, "", BOTH).status()).isEqualTo(204);
+
+        assertThat(mains()).isEqualTo(List.of(a.refs().get("audit").snapshotId(), b.refs().get("audit").snapshotId()));
+        assertThat(catalog.load("a").ref(SnapshotRef.MAIN_BRANCH).minSnapshotsToKeep()).isEqualTo(7);
+    }
+
+    @Test
+    void aRerunWithoutItsKeyDoesNotUndoALaterCommit() {
+        catalog.send(Operation.PUBLISH, "", BOTH);
+        long later = catalog.append("a");
+        stage(b);
+
+        assertThat(catalog.send(Operation.PUBLISH, "", BOTH).status()).isEqualTo(204);
+
+        assertThat(mains()).isEqualTo(List.of(later, b.refs().get("audit").snapshotId()));
+    }
+
+    @Test
+    void aResendDoesNotPublishWhatCameAfterIt() {
+        Request request = catalog.request(Operation.PUBLISH, "", BOTH);
+        catalog.owner.handle(request);
+        List<Long> published = mains();
+        stage(b);
+
+        assertThat(catalog.other.handle(request).headers()).containsEntry(Headers.REPLAYED, "true");
+        assertThat(mains()).isEqualTo(published);
+    }
+
+    @Test
+    void oneTableWhoseMainHasMovedOnKeepsAllBack() {
+        long later = catalog.append("a");
+
+        assertThat(text(catalog.send(Operation.PUBLISH, "", BOTH))).contains("db.a has commits that audit lacks");
+        assertThat(mains()).containsExactly(later, 0L);
+    }
+
+    @Test
+    void aCommitToMainDuringThePublicationIsNotLost() {
+        AtomicBoolean isFirst = new AtomicBoolean(true);
+        long[] later = new long[1];
+        Catalog overtaken = catalog.newNode(new ForwardingLedger(catalog.ledger) {
+            @Override
+            public CompletableFuture<Verdict> propose(Command command) {
+                if (command.claim() != null && isFirst.getAndSet(false)) {
+                    later[0] = appendPastTheLoan();
+                }
+                return super.propose(command);
+            }
+        });
+
+        assertThat(overtaken.handle(catalog.request(Operation.PUBLISH, "", BOTH)).status()).isEqualTo(409);
+        assertThat(mains()).containsExactly(later[0], 0L);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            "audit"    | "absent"                  | has no branch absent
+            "audit"    | "main"                    | published to main
+            "audit"    | "audit", "onto": "other"  | field onto
+            "b"}       | "b"}, "snapshot-id": 1    | and not at 1
+            "b"}       | "b"}, "snapshot": 1       | field snapshot
+            "b"}       | "a"}                      | names each once
+            "b"}       | "c"}                      | does not exist
+            """)
+    void badInputChangesNothing(String part, String instead, String complaint) {
+        assertThat(text(catalog.send(Operation.PUBLISH, "", BOTH.replace(part, instead)))).contains(complaint);
+        assertThat(mains()).containsExactly(base, 0L);
+    }
+
+    private long appendPastTheLoan() {
+        Request append = catalog.request(Operation.APPEND, "a", TestCatalog.appendOf(catalog.newFile(0)).toString());
+        return TestCatalog.json(catalog.other.handle(append)).path("snapshot-id").asLong();
+    }
+
+    private void stage(Table table) {
+        table.newAppend().appendFile(catalog.newFile(0)).toBranch("audit").commit();
+    }
+
+    private List<Long> mains() {
+        return List.of("a", "b").stream()
+                .map(name -> catalog.load(name).currentSnapshot())
+                .map(head -> head == null ? 0 : head.snapshotId())
+                .toList();
+    }
+}

@@ -1,0 +1,48 @@
+package io.waybill.client.spark;
+
+import static java.util.Objects.requireNonNull;
+
+import io.waybill.client.WaybillCatalog;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.apache.iceberg.CatalogProperties;
+import org.apache.iceberg.catalog.Catalog;
+import org.apache.iceberg.spark.SparkCatalog;
+import org.apache.spark.sql.connector.catalog.Identifier;
+import org.apache.spark.sql.connector.catalog.procedures.UnboundProcedure;
+import org.apache.spark.sql.util.CaseInsensitiveStringMap;
+import org.jspecify.annotations.Nullable;
+
+/** Iceberg's catalog for Spark, on Waybill's client, and with the procedure {@code system.publish}. */
+public final class WaybillSparkCatalog extends SparkCatalog {
+    private static final String[] SYSTEM = {"system"};
+
+    private @Nullable WaybillCatalog client;
+
+    @Override
+    protected Catalog buildIcebergCatalog(String name, CaseInsensitiveStringMap options) {
+        Map<String, String> all = new HashMap<>(options.asCaseSensitiveMap());
+        all.put(CatalogProperties.CATALOG_IMPL, WaybillCatalog.class.getName());
+        client = (WaybillCatalog) super.buildIcebergCatalog(name, new CaseInsensitiveStringMap(all));
+        return client;
+    }
+
+    @Override
+    public UnboundProcedure loadProcedure(Identifier name) {
+        return isSystem(name.namespace()) && name.name().equalsIgnoreCase(PublishProcedure.NAME)
+                ? new PublishProcedure(this, requireNonNull(client), true)
+                : super.loadProcedure(name);
+    }
+
+    @Override
+    public Identifier[] listProcedures(String[] namespace) {
+        Stream<Identifier> own = isSystem(namespace) ? Stream.of(Identifier.of(SYSTEM, PublishProcedure.NAME)) : Stream.empty();
+        return Stream.concat(Arrays.stream(super.listProcedures(namespace)), own).toArray(Identifier[]::new);
+    }
+
+    private static boolean isSystem(String[] namespace) {
+        return namespace.length == 1 && namespace[0].equalsIgnoreCase(SYSTEM[0]);
+    }
+}
