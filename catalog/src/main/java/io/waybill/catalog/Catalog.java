@@ -222,9 +222,9 @@ public final class Catalog {
                 case CREATE_TABLE, REGISTER_TABLE ->
                     TableIdentifier.of(
                             request.namespace(), peek(request, "/name").asText());
-                case PUBLISH -> FormatLevel.inForce(ledger.rows()).forwardsPublications() ? routeOfTransaction(request) : null;
-                case COMMIT_TRANSACTION, APPEND_TRANSACTION ->
-routeOfTransaction(request);
+                case PUBLISH ->
+                    FormatLevel.inForce(ledger.rows()).forwardsPublications() ? routeOfTransaction(request) : null;
+                case COMMIT_TRANSACTION, APPEND_TRANSACTION -> routeOfTransaction(request);
                 default -> null;
             };
         } catch (IOException | RuntimeException _) {

@@ -6,6 +6,7 @@ import static io.waybill.catalog.TestCatalog.text;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.waybill.catalog.mirrors.ForkWatch;
 import io.waybill.catalog.mirrors.Source;
 import io.waybill.catalog.mirrors.SourceRows;
 import io.waybill.catalog.names.Managed;
@@ -16,12 +17,14 @@ import io.waybill.ledger.UnavailableException;
 import io.waybill.tables.cleanup.Orphans;
 import io.waybill.tables.state.CheckedProperties;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.apache.iceberg.BaseMetastoreTableOperations;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DataFile;
@@ -35,6 +38,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -53,12 +57,16 @@ class MirrorsTest {
     /** Pointers by name. A test can act, or fail, before and after each call. */
     private final class Metastore implements Source {
         final Map<TableIdentifier, String> files = new ConcurrentHashMap<>();
+        final Set<TableIdentifier> refused = new HashSet<>();
         Consumer<String> at = _ -> {};
         boolean renamesAtomically = true;
 
         @Override
         public @Nullable String fileOf(TableIdentifier table) {
             at.accept("look");
+            if (refused.contains(table)) {
+                throw new UnavailableException("Forbidden");
+            }
             String file = files.get(table);
             at.accept("looked");
             return file;
@@ -125,7 +133,7 @@ class MirrorsTest {
     void mirrorATable() {
         catalog.sources = _ -> source;
         catalog.ledger
-                .propose(new Command(null, List.of(), List.of(SourceRows.put(7, "sealed"))))
+                .propose(new Command(null, List.of(), SourceRows.put(7, "sealed", catalog.ledger.now())))
                 .join();
         original = source.create(ORIGINAL, home, Map.of());
         appendInSource();
@@ -391,6 +399,36 @@ class MirrorsTest {
         assertThat(catalog.files).isEqualTo(forks ? before : Set.of());
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, closed", "true, forked"})
+    void aCommitIsFoundThoughTheSourcesTableIsDroppedBeforeAnyLook(boolean commits, String stage) {
+        cutOver(STOPPED);
+        catalog.table("t", "writer").updateProperties().set("owner", "freight").commit();
+        if (commits) {
+            appendInSource();
+        }
+        source.files.clear();
+
+        assertThat(check()).isEqualTo(stage);
+    }
+
+    @Test
+    void tablesThatTheSourceWillNotShowKeepNoOtherFromBeingWatched() {
+        for (String name : List.of("a", "b", "c", "d")) {
+            TableIdentifier other = TableIdentifier.of("old", name);
+            source.create(other, home + name, Map.of());
+            mirror(name, other);
+            catalog.send(Operation.CUT_OVER, name, STOPPED);
+            source.refused.add(other);
+        }
+        cutOver(STOPPED);
+        appendInSource();
+
+        IntStream.range(0, 3).forEach(_ -> catalog.owner.watchSources(_ -> true));
+
+        assertThat(catalog.owner.forks()).isEqualTo(new ForkWatch.Stats(1, 4));
+    }
+
     @Test
     void aTableThatAWriterCreatesAgainInAClosedSourceIsAFork() {
         cutOver("{}");
@@ -431,7 +469,8 @@ class MirrorsTest {
     }
 
     private String check() {
-        return json(catalog.send(Operation.CHECK_SOURCE, "t", ""))
+        return json(catalog.newNodeThatLists(catalog.ledger, _ -> 0)
+                        .handle(catalog.request(Operation.CHECK_SOURCE, "t", "")))
                 .at("/tables/0/stage")
                 .asText();
     }

@@ -42,8 +42,12 @@ class PublishTest {
     void mainGetsEachBranchsHeadAndKeepsItsRetention() {
         assertThat(catalog.send(Operation.PUBLISH, "", BOTH).status()).isEqualTo(204);
 
-        assertThat(mains()).isEqualTo(List.of(a.refs().get("audit").snapshotId(), b.refs().get("audit").snapshotId()));
-        assertThat(catalog.load("a").ref(SnapshotRef.MAIN_BRANCH).minSnapshotsToKeep()).isEqualTo(7);
+        assertThat(mains())
+                .isEqualTo(List.of(
+                        a.refs().get("audit").snapshotId(),
+                        b.refs().get("audit").snapshotId()));
+        assertThat(catalog.load("a").ref(SnapshotRef.MAIN_BRANCH).minSnapshotsToKeep())
+                .isEqualTo(7);
     }
 
     @Test
@@ -90,7 +94,10 @@ class PublishTest {
             }
         });
 
-        assertThat(overtaken.handle(catalog.request(Operation.PUBLISH, "", BOTH)).status()).isEqualTo(409);
+        assertThat(overtaken
+                        .handle(catalog.request(Operation.PUBLISH, "", BOTH))
+                        .status())
+                .isEqualTo(409);
         assertThat(mains()).containsExactly(later[0], 0L);
     }
 
@@ -105,13 +112,17 @@ class PublishTest {
             "b"}       | "c"}                      | does not exist
             """)
     void badInputChangesNothing(String part, String instead, String complaint) {
-        assertThat(text(catalog.send(Operation.PUBLISH, "", BOTH.replace(part, instead)))).contains(complaint);
+        assertThat(text(catalog.send(Operation.PUBLISH, "", BOTH.replace(part, instead))))
+                .contains(complaint);
         assertThat(mains()).containsExactly(base, 0L);
     }
 
     private long appendPastTheLoan() {
-        Request append = catalog.request(Operation.APPEND, "a", TestCatalog.appendOf(catalog.newFile(0)).toString());
-        return TestCatalog.json(catalog.other.handle(append)).path("snapshot-id").asLong();
+        Request append = catalog.request(
+                Operation.APPEND, "a", TestCatalog.appendOf(catalog.newFile(0)).toString());
+        return TestCatalog.json(catalog.other.handle(append))
+                .path("snapshot-id")
+                .asLong();
     }
 
     private void stage(Table table) {

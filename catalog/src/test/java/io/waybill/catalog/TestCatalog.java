@@ -188,7 +188,12 @@ final class TestCatalog {
             }
         });
         return new Catalog(
-                view, listing, new Settings(List.of(warehouse), true, 1 << 20, 10), Platform.system(), owner::handle);
+                view,
+                listing,
+                new Settings(List.of(warehouse), true, 1 << 20, 10),
+                Platform.system(),
+                owner::handle,
+                it -> sources.open(it));
     }
 
     /** A node whose every deletion reaches storage only after a step, which may fail it. */

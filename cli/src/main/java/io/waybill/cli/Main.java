@@ -1,7 +1,5 @@
 package io.waybill.cli;
 
-import io.waybill.cli.admin.PublishCommand;
-import io.waybill.cli.admin.NamespaceCommands;
 import io.waybill.cli.admin.BackupCommands;
 import io.waybill.cli.admin.ClusterCommands;
 import io.waybill.cli.admin.CutOverCommand;
@@ -11,8 +9,10 @@ import io.waybill.cli.admin.GroupCommands;
 import io.waybill.cli.admin.ImportCommand;
 import io.waybill.cli.admin.KeyCommand;
 import io.waybill.cli.admin.MemberCommands;
+import io.waybill.cli.admin.NamespaceCommands;
 import io.waybill.cli.admin.PrincipalCommands;
 import io.waybill.cli.admin.PropertiesCommand;
+import io.waybill.cli.admin.PublishCommand;
 import io.waybill.cli.admin.SlowCommand;
 import io.waybill.cli.admin.StandbyCommands;
 import io.waybill.cli.admin.TableCommands;

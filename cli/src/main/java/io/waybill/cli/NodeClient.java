@@ -1,17 +1,16 @@
 package io.waybill.cli;
 
-import com.google.common.base.CharMatcher;
-import com.google.common.util.concurrent.Uninterruptibles;
-import java.util.UUID;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Suppliers;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.waybill.protocol.Headers;
 import io.waybill.protocol.Keys;
 import java.io.IOException;
@@ -31,6 +30,7 @@ import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
@@ -138,8 +138,10 @@ public final class NodeClient {
         try {
             return persist(keyed(posting(body), key), path);
         } catch (Failure.Unavailable e) {
-            throw new Failure("%s. The change may still take effect, which `waybill key %s` tells."
-                    .formatted(CharMatcher.is('.').trimTrailingFrom(String.valueOf(e.getMessage())), key), e);
+            throw new Failure(
+                    "%s. The change may still take effect, which `waybill key %s` tells."
+                            .formatted(CharMatcher.is('.').trimTrailingFrom(String.valueOf(e.getMessage())), key),
+                    e);
         }
     }
 
@@ -172,7 +174,10 @@ public final class NodeClient {
     }
 
     private static HttpRequest.Builder posting(Map<String, ?> body) {
-        return HttpRequest.newBuilder().header("Content-Type", "application/json").POST(BodyPublishers.ofString(JsonUtil.mapper().valueToTree(body).toString()));
+        return HttpRequest.newBuilder()
+                .header("Content-Type", "application/json")
+                .POST(BodyPublishers.ofString(
+                        JsonUtil.mapper().valueToTree(body).toString()));
     }
 
     private static HttpRequest.Builder keyed(HttpRequest.Builder request, UUID key) {

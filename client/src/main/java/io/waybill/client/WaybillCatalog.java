@@ -1,19 +1,19 @@
 package io.waybill.client;
 
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.fasterxml.jackson.databind.node.ArrayNode;
-import com.fasterxml.jackson.databind.util.RawValue;
-import io.waybill.protocol.Ownership;
 import static java.util.Comparator.comparing;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.RawValue;
 import io.waybill.client.transport.Call;
 import io.waybill.client.transport.RetryPolicy;
 import io.waybill.client.transport.Sender;
 import io.waybill.client.transport.Transport;
 import io.waybill.protocol.Finding;
+import io.waybill.protocol.Ownership;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -150,18 +150,23 @@ public final class WaybillCatalog extends RESTCatalog {
      *
      * @param audited for any of the tables, the snapshot that its branch must still be at
      */
-    public void publish(Commit commit, String branch, List<TableIdentifier> tables, Map<TableIdentifier, Long> audited) {
+    public void publish(
+            Commit commit, String branch, List<TableIdentifier> tables, Map<TableIdentifier, Long> audited) {
         if (tables.isEmpty() || !Set.copyOf(tables).containsAll(audited.keySet())) {
-            throw new IllegalArgumentException("Name one or more tables to publish, and audited snapshots only of those");
+            throw new IllegalArgumentException(
+                    "Name one or more tables to publish, and audited snapshots only of those");
         }
         commit.requireRoomForWriter(List.of());
         ObjectNode body = JsonNodeFactory.instance.objectNode().put("branch", branch);
         ArrayNode parts = body.putArray("table-changes");
         // The tables may come from a set, and a rerun must send the same request.
-        tables.stream().sorted(comparing(TableIdentifier::toString)).forEach(table -> parts.addObject()
-                .putRawValue("identifier", new RawValue(TableIdentifierParser.toJson(table)))
-                .put("snapshot-id", audited.get(table)));
-        Call call = Call.post("v1/transactions/publish", body.toString(), tables.size() > 1 ? Ownership.TRANSACTIONS : tables.get(0));
+        tables.stream()
+                .sorted(comparing(TableIdentifier::toString))
+                .forEach(table -> parts.addObject()
+                        .putRawValue("identifier", new RawValue(TableIdentifierParser.toJson(table)))
+                        .put("snapshot-id", audited.get(table)));
+        Call call = Call.post(
+                "v1/transactions/publish", body.toString(), tables.size() > 1 ? Ownership.TRANSACTIONS : tables.get(0));
         commit.run(
                 sender(),
                 Intent.ofRequest(List.of(), digests -> digests.addSetting("", "publish", body.toString())),

@@ -2,6 +2,8 @@ package io.waybill.catalog.mirrors;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.waybill.catalog.Drills;
 import io.waybill.catalog.Reply;
 import io.waybill.catalog.keys.Outcome;
@@ -14,6 +16,7 @@ import io.waybill.ledger.UnavailableException;
 import io.waybill.ledger.Verdict;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.files.Parallel;
+import io.waybill.tables.files.StorageException;
 import io.waybill.tables.memory.Reservation;
 import io.waybill.tables.state.MetadataJson;
 import java.util.ArrayList;
@@ -26,6 +29,8 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.util.JsonUtil;
 import org.slf4j.Logger;
@@ -36,6 +41,9 @@ public final class ForkWatch {
     /** What a sweep asks of the sources stays small, however many tables have moved. */
     private static final int TABLES_PER_SWEEP = 200;
 
+    /** Each may take seconds. The next sweep begins with the source's other tables. */
+    private static final int FAILURES_PER_SWEEP = 3;
+
     private static final int BYTES_PER_LISTED = 2000;
     private static final Logger LOG = LoggerFactory.getLogger(ForkWatch.class);
 
@@ -45,11 +53,12 @@ public final class ForkWatch {
     /** By mirror, the sweep that last took it. */
     private final Map<Long, Long> lookedAt = new HashMap<>();
 
+    private final Set<Long> failing = new HashSet<>();
     private long sweeps;
     private volatile long forks;
     private volatile long unwatched;
 
-    /** @param unwatched how many of this node's tables the last sweep could not compare with their sources */
+    /** @param unwatched how many of this node's tables could not be compared with their sources at the last try */
     public record Stats(long forks, long unwatched) {}
 
     public ForkWatch(Ledger ledger, Sources sources) {
@@ -70,24 +79,25 @@ public final class ForkWatch {
         lookedAt.keySet().retainAll(new HashSet<>(moved.stream().map(Mirror::id).toList()));
         moved.sort(Comparator.comparing(it -> lookedAt.getOrDefault(it.id(), 0L)));
         sweeps++;
-        Set<Long> silent = new HashSet<>();
-        long missed = 0;
-        for (Mirror mirror : moved.subList(0, Math.min(moved.size(), TABLES_PER_SWEEP))) {
-            lookedAt.put(mirror.id(), sweeps);
-            try {
-                if (!silent.contains(mirror.source())) {
-                    var _ = look(mirror);
-                    continue;
-                }
-            } catch (UnavailableException | Refusal e) {
-                silent.add(mirror.source());
-                LOG.warn(
-                        "A source cannot be watched for forks: {}",
-                        MetadataJson.quote(mirror.name() + ": " + e.getMessage()));
-            }
-            missed++;
-        }
-        unwatched = missed;
+        Multiset<Long> failures = HashMultiset.create();
+        moved.stream()
+                .filter(mirror -> failures.count(mirror.source()) < FAILURES_PER_SWEEP)
+                .limit(TABLES_PER_SWEEP)
+                .forEachOrdered(mirror -> {
+                    lookedAt.put(mirror.id(), sweeps);
+                    try {
+                        var _ = look(mirror);
+                        failing.remove(mirror.id());
+                    } catch (UnavailableException | StorageException | Refusal e) {
+                        failures.add(mirror.source());
+                        failing.add(mirror.id());
+                        LOG.warn(
+                                "A table cannot be watched for forks: {}",
+                                MetadataJson.quote(mirror.name() + ": " + e.getMessage()));
+                    }
+                });
+        failing.retainAll(lookedAt.keySet());
+        unwatched = failing.size();
         forgetUnusedSources();
     }
 
@@ -131,40 +141,50 @@ public final class ForkWatch {
         return watched;
     }
 
-    /** The source's maintenance would take the renamed table for its own, and delete this one's files, so that is dropped. */
-    private Mirror look(Mirror mirror) {
-        Source source = sources.of(mirror);
-        String parked = mirror.stage() == Stage.CLOSED ? null : source.fileOf(mirror.parkedName());
-        if (mirror.lastFile().equals(parked)) {
-            source.release(mirror.parkedName());
-            parked = null;
+    private Mirror look(Mirror watched) {
+        Source source = sources.of(watched);
+        String parked = watched.stage() == Stage.CLOSED ? null : source.fileOf(watched.parkedName());
+        String named = source.fileOf(watched.original());
+        // A table that somebody else has dropped or renamed may have taken a commit first.
+        boolean hasVanished = watched.stage() == Stage.LEFT_OPEN && named == null;
+        Mirror mirror = Stream.of(parked, hasVanished ? sources.successorInStorage(watched) : named)
+                .filter(file -> file != null && !file.equals(watched.lastFile()))
+                .findFirst()
+                .map(file -> record(watched, it -> it.forkedAt(file)))
+                .orElse(watched);
+        if (watched.lastFile().equals(parked)) {
+            // The source's maintenance would take it for its own, and delete this catalog's files.
+            source.release(watched.parkedName());
         }
-        String file = parked != null ? parked : source.fileOf(mirror.original());
-        Mirror next = file != null && !file.equals(mirror.lastFile())
-                ? mirror.forkedAt(file)
-                : mirror.stage() == Stage.FORKED ? mirror : mirror.at(file == null ? Stage.CLOSED : Stage.LEFT_OPEN);
-        if (next.equals(mirror)) {
-            return mirror;
+        return record(
+                mirror, it -> it.stage() == Stage.FORKED ? it : it.at(named == null ? Stage.CLOSED : Stage.LEFT_OPEN));
+    }
+
+    /** Changes a table's record as it is now, since another node may have looked too. */
+    private Mirror record(Mirror watched, UnaryOperator<Mirror> change) {
+        while (true) {
+            Transaction transaction = new Transaction(ledger.rows());
+            Mirror stored = Mirror.find(transaction, watched.name(), watched.id());
+            Mirror next = change.apply(stored == null ? watched : stored);
+            if (stored == null || next.equals(stored)) {
+                return next;
+            }
+            next.store(transaction, stored);
+            if (applies(transaction.command(null))) {
+                if (next.stage() == Stage.FORKED) {
+                    LOG.error(
+                            "A table has forked: {}",
+                            MetadataJson.quote("%s was cut over at %s, and its source has since committed %s"
+                                    .formatted(next.name(), next.lastFile(), next.forkFile())));
+                }
+                return next;
+            }
         }
-        Transaction transaction = new Transaction(ledger.rows());
-        Mirror stored = Mirror.find(transaction, mirror.name(), mirror.id());
-        next.store(transaction, mirror);
-        if (!mirror.equals(stored) || !applies(transaction.command(null))) {
-            Mirror later = Mirror.find(new Transaction(ledger.rows()), mirror.name(), mirror.id());
-            return later == null ? next : look(later);
-        }
-        if (next.stage() == Stage.FORKED) {
-            LOG.error(
-                    "A table has forked: {}",
-                    MetadataJson.quote("%s was cut over at %s, and its source has since committed %s"
-                            .formatted(mirror.name(), mirror.lastFile(), file)));
-        }
-        return next;
     }
 
     private void forgetUnusedSources() {
         Transaction transaction = new Transaction(ledger.rows());
-        SourceRows.forgetUnused(transaction);
+        SourceRows.forgetUnused(transaction, ledger.now());
         Command command = transaction.command(null);
         if (!command.edits().isEmpty()) {
             var _ = applies(command);

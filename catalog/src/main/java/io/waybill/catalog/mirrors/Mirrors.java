@@ -98,7 +98,7 @@ public final class Mirrors {
                 Names.take(transaction, mirror.name(), mirror.nameRow());
             }
             if (!mirror.equals(known)) {
-                SourceRows.use(transaction, mirror);
+                SourceRows.use(transaction, mirror, ledger.now());
                 place(transaction, known, mirror, file.placement());
             }
             if (!isKnown) {

@@ -2,6 +2,7 @@ package io.waybill.catalog.mirrors;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.primitives.Longs;
 import io.waybill.catalog.keys.Transaction;
 import io.waybill.catalog.names.Mirror;
 import io.waybill.ledger.Edit;
@@ -10,16 +11,21 @@ import io.waybill.ledger.Packer;
 import io.waybill.ledger.Rows;
 import io.waybill.tables.Refusal;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The catalogs that a warehouse mirrors. Any of a source's settings may hold a secret, so they are stored sealed, all in one. */
 public final class SourceRows {
+    /** An import names its source before it makes the first mirror. */
+    private static final Duration TIME_TO_LIST = Duration.ofHours(1);
+
     private SourceRows() {}
 
     public static Map<Long, String> all(Rows rows) {
@@ -32,8 +38,8 @@ public final class SourceRows {
         return all;
     }
 
-    public static Edit put(long id, String sealed) {
-        return new Edit.Put(key(id), sealed.getBytes(UTF_8));
+    public static List<Edit> put(long id, String sealed, long nowMillis) {
+        return List.of(new Edit.Put(key(id), sealed.getBytes(UTF_8)), used(id, nowMillis, 0));
     }
 
     public static String spell(long id) {
@@ -50,25 +56,31 @@ public final class SourceRows {
     }
 
     /** For a transaction that gives a source a mirror. It changes a row that {@link #forgetUnused} rests on. */
-    static void use(Transaction transaction, Mirror mirror) {
+    static void use(Transaction transaction, Mirror mirror, long nowMillis) {
         if (!transaction.exists(key(mirror.source()))) {
             throw unknown();
         }
-        transaction.put(useKey(mirror.source()), new Packer().fixed(mirror.id()).pack());
+        transaction.edit(List.of(used(mirror.source(), nowMillis, mirror.id())));
     }
 
     static Refusal unknown() {
         return Refusal.badRequest("The warehouse has no such source. Run the import again");
     }
 
-    /** Erases the settings of the sources that have had mirrors, and have none now, nor a table to watch. */
-    static void forgetUnused(Transaction transaction) {
+    /** Erases the settings of the sources that have no mirror, nor a table to watch. */
+    static void forgetUnused(Transaction transaction, long nowMillis) {
         Set<Long> unused = new TreeSet<>(all(transaction.uncheckedRows()).keySet());
-        unused.removeIf(id -> transaction.get(useKey(id)) == null);
+        unused.removeIf(id -> Stream.ofNullable(transaction.get(useKey(id)))
+                .anyMatch(row -> Longs.fromByteArray(row) > nowMillis - TIME_TO_LIST.toMillis()));
         if (!unused.isEmpty()) {
             Mirror.forEach(transaction.uncheckedRows(), mirror -> unused.remove(mirror.source()));
         }
         unused.forEach(id -> transaction.edit(List.of(new Edit.Delete(key(id)), new Edit.Delete(useKey(id)))));
+    }
+
+    private static Edit used(long id, long nowMillis, long mirrorId) {
+        return new Edit.Put(
+                useKey(id), new Packer().fixed(nowMillis).fixed(mirrorId).pack());
     }
 
     private static byte[] key(long id) {

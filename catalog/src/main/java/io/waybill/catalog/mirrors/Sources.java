@@ -1,13 +1,23 @@
 package io.waybill.catalog.mirrors;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
 import io.waybill.catalog.names.Mirror;
+import io.waybill.catalog.names.Uuids;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.UnavailableException;
+import io.waybill.tables.Refusal;
+import io.waybill.tables.files.Locations;
 import io.waybill.tables.files.Warehouse;
 import io.waybill.tables.memory.SharedCaches;
 import io.waybill.tables.state.MetadataFiles;
+import java.util.Comparator;
+import java.util.List;
 import java.util.regex.Pattern;
 import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.io.FileInfo;
+import org.apache.iceberg.util.JsonUtil;
 import org.jspecify.annotations.Nullable;
 
 /** Finds what a warehouse's sources have now. It asks them only where a table's file is, and reads that with the warehouse's keys. */
@@ -17,6 +27,15 @@ public final class Sources {
 
     /** A name that a table which is created again would have too. */
     private static final Pattern REUSED_NAME = Pattern.compile(".*/v\\d+(\\.gz)?\\.metadata\\.json.*");
+
+    private static final Pattern METADATA_FILE = Pattern.compile(".*\\.metadata\\.json(\\.gz)?");
+    private static final List<String> STATE = List.of(
+            "last-sequence-number",
+            "current-snapshot-id",
+            "refs",
+            "current-schema-id",
+            "default-spec-id",
+            "properties");
 
     private final Ledger ledger;
     private final Warehouse warehouse;
@@ -60,14 +79,45 @@ public final class Sources {
         if (mirror.stage() == Mirror.Stage.MIRRORED) {
             return source.fileOf(mirror.original());
         }
-        for (TableIdentifier name :
-                new TableIdentifier[] {mirror.parkedName(), mirror.original(), mirror.parkedName()}) {
+        for (TableIdentifier name : List.of(mirror.parkedName(), mirror.original(), mirror.parkedName())) {
             String file = source.fileOf(name);
             if (file != null) {
                 return file;
             }
         }
         return null;
+    }
+
+    /**
+     * A metadata file that another than this catalog has written after the one that a table was cut over with, and that differs from it.
+     * Null if there is none. It may be of a commit that failed, which nothing can tell once the source has dropped the table.
+     */
+    @Nullable
+    String successorInStorage(Mirror mirror) {
+        String last = mirror.lastFile();
+        long since = warehouse.writtenAt(last).orElse(0L);
+        List<Long> own = Uuids.tables(ledger.rows(), mirror.uuid());
+        return warehouse
+                .listAll(Locations.directoryOf(last))
+                .filter(file -> file.createdAtMillis() >= since)
+                .map(FileInfo::location)
+                .filter(file -> METADATA_FILE.matcher(file).matches()
+                        && MetadataFiles.numberOf(file) > MetadataFiles.numberOf(last)
+                        && own.stream().noneMatch(id -> MetadataFiles.isCatalogs(file, id)))
+                .max(Comparator.comparingLong(MetadataFiles::numberOf))
+                // A source that is Waybill may write one more file as it drops a table.
+                .filter(file -> !stateIn(file).equals(stateIn(last)))
+                .orElse(null);
+    }
+
+    /** What commits change. It is empty for a file that has gone. */
+    private List<JsonNode> stateIn(String location) {
+        byte[] stored = warehouse.readIfPresent(location);
+        return stored == null
+                ? List.of()
+                : Refusal.ifInvalid(() -> JsonUtil.parse(
+                        new String(MetadataFiles.text(location, stored), UTF_8),
+                        json -> STATE.stream().map(json::path).toList()));
     }
 
     private @Nullable SourceFile read(String location) {

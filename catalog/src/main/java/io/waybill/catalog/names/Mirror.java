@@ -49,7 +49,7 @@ public record Mirror(
         MIRRORED,
         /** Still mirrored, but a cut-over has begun, so the source may have the table under its {@link #parkedName}. */
         CLOSING,
-        /** It is cut over, and the source has yet to be looked at again. */
+        /** It is cut over, and the source may still have it under its parked name. */
         TAKEN,
         /** It is cut over, and the source no longer has it. */
         CLOSED,
@@ -130,7 +130,16 @@ public record Mirror(
     }
 
     private Mirror cutOverAt(String file) {
-        return new Mirror(name, id, source, original, uuid, directories, Stage.TAKEN, file, forkFile);
+        return new Mirror(
+                name,
+                id,
+                source,
+                original,
+                uuid,
+                directories,
+                stage == Stage.CLOSING ? Stage.TAKEN : Stage.LEFT_OPEN,
+                file,
+                forkFile);
     }
 
     public Mirror forkedAt(String file) {

@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param audited the snapshot that the branch must be at, if the caller says
  */
-record Publication(TableIdentifier name, String branch, @Nullable Long audited) {
+record Publication(
+        TableIdentifier name, String branch, @Nullable Long audited) {
     static List<Publication> allIn(JsonNode body) {
         return Refusal.ifInvalid(() -> {
             TableWrites.requireOnly(body, "branch", "table-changes");
@@ -50,7 +51,8 @@ record Publication(TableIdentifier name, String branch, @Nullable Long audited) 
         }
         long head = staged.snapshotId();
         if (audited != null && audited != head) {
-            throw Refusal.failedValidation("The branch %s of %s is at snapshot %d, and not at %d".formatted(branch, name, head, audited));
+            throw Refusal.failedValidation(
+                    "The branch %s of %s is at snapshot %d, and not at %d".formatted(branch, name, head, audited));
         }
         Long base = main == null ? null : main.snapshotId();
         Lineage history = table.lineage(rows);
@@ -64,13 +66,19 @@ record Publication(TableIdentifier name, String branch, @Nullable Long audited) 
         return UpdateTableRequest.create(
                 name,
                 List.of(
-                        new UpdateRequirement.AssertTableUUID(table.definition().metadata().uuid()),
+                        new UpdateRequirement.AssertTableUUID(
+                                table.definition().metadata().uuid()),
                         new UpdateRequirement.AssertRefSnapshotID(MAIN_BRANCH, base),
                         new UpdateRequirement.AssertRefSnapshotID(branch, head)),
                 isPublished
                         ? List.of()
                         : List.of(new MetadataUpdate.SetSnapshotRef(
-                                MAIN_BRANCH, head, SnapshotRefType.BRANCH, kept.minSnapshotsToKeep(), kept.maxSnapshotAgeMs(), kept.maxRefAgeMs())));
+                                MAIN_BRANCH,
+                                head,
+                                SnapshotRefType.BRANCH,
+                                kept.minSnapshotsToKeep(),
+                                kept.maxSnapshotAgeMs(),
+                                kept.maxRefAgeMs())));
     }
 
     private static boolean isAncestor(Lineage history, long snapshotId, long descendantId) {

@@ -1,13 +1,12 @@
 package io.waybill.catalog.tables;
 
-import io.waybill.tables.state.TableState;
-import com.fasterxml.jackson.databind.node.MissingNode;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import io.waybill.catalog.Caller;
@@ -53,6 +52,7 @@ import io.waybill.tables.files.Warehouse;
 import io.waybill.tables.manifest.Manifests;
 import io.waybill.tables.state.Definition;
 import io.waybill.tables.state.ShownProperties;
+import io.waybill.tables.state.TableState;
 import io.waybill.tables.validity.DefinitionRules;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -168,7 +168,9 @@ public final class TableWrites {
         requireTransaction(names);
         Parallel.await(ledger.sync());
         checks.beforeCommit(names);
-        List<UpdateTableRequest> commits = parts.stream().map(part -> part.on(committed(part.name()), ledger.rows())).toList();
+        List<UpdateTableRequest> commits = parts.stream()
+                .map(part -> part.on(committed(part.name()), ledger.rows()))
+                .toList();
         if (commits.stream().allMatch(it -> it.updates().isEmpty())) {
             return decider.transact(ticket, _ -> Outcome.done());
         }
@@ -419,9 +421,7 @@ public final class TableWrites {
     static void requireOnly(JsonNode json, String... fields) {
         json.fieldNames()
                 .forEachRemaining(field -> checkArgument(
-                        List.of(fields).contains(field),
-                        "The request cannot have the field %s there",
-                        field));
+                        List.of(fields).contains(field), "The request cannot have the field %s there", field));
     }
 
     private static boolean flag(JsonNode body, String field) {

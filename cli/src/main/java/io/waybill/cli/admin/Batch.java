@@ -4,8 +4,6 @@ import static java.util.stream.Collectors.joining;
 
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
-import com.google.common.util.concurrent.Uninterruptibles;
-import io.waybill.cli.Failure;
 import io.waybill.cli.Terminal;
 import java.io.Console;
 import java.io.PrintWriter;

@@ -186,8 +186,7 @@ public final class CutOverCommand implements Callable<Integer> {
 
     /** A name may have been cut over more than once. A fork among those comes first. */
     private static JsonNode check(NodeClient client, JsonNode table) {
-        JsonNode all = client.ask(pathOf(table) + "/source/check", Map.of())
-                .path("tables");
+        JsonNode all = client.ask(pathOf(table) + "/source/check", Map.of()).path("tables");
         return all.valueStream().filter(CutOverCommand::isForked).findFirst().orElse(all.path(0));
     }
 

@@ -1,5 +1,6 @@
 package io.waybill.cli.admin;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Suppliers;
 import io.waybill.catalog.mirrors.Mirrors;
 import io.waybill.cli.Failure;
@@ -22,6 +23,7 @@ import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.catalog.TableIdentifierParser;
 import org.apache.iceberg.exceptions.AlreadyExistsException;
 import org.apache.iceberg.exceptions.BadRequestException;
 import org.apache.iceberg.rest.RESTCatalog;
@@ -34,7 +36,7 @@ final class Import {
     private static final String ALREADY_THERE = "already there";
 
     /** @param into what the selection's root is called in Waybill */
-    record Options(Selection selection, Namespace into, boolean follows, boolean isDryRun) {
+    record Options(Selection selection, Namespace into, boolean follows, boolean onlyViews, boolean isDryRun) {
         Namespace inTarget(Namespace ofSource) {
             return Selection.moved(ofSource, selection.root(), into);
         }
@@ -48,6 +50,9 @@ final class Import {
         }
     }
 
+    /** The names of the tables that are cut over and watched, and the namespaces that have such tables or mirrors. */
+    private record Moving(Set<String> cutOver, Set<Namespace> namespaces) {}
+
     private record Item(TableIdentifier name, boolean isView) {}
 
     private final ImportSource source;
@@ -60,7 +65,7 @@ final class Import {
     private final String done;
     private final Queue<Item> items = new ConcurrentLinkedQueue<>();
     private final Supplier<String> sourceId = Suppliers.memoize(this::storeSource);
-    private final Supplier<Set<String>> cutOver = Suppliers.memoize(this::listCutOver);
+    private final Supplier<Moving> moving = Suppliers.memoize(this::listMoving);
 
     /** The namespaces that Waybill has, and the properties of those that only a dry run lacks. */
     private final Set<Namespace> ready = ConcurrentHashMap.newKeySet();
@@ -115,7 +120,7 @@ final class Import {
                 .forEach(pattern -> fail("The source has nothing that matches " + pattern + "."));
         List<Item> sorted = new ArrayList<>(items);
         if (options.follows && sorted.removeIf(Item::isView)) {
-            batch.say("Views cannot be mirrored. Import them without --follow once their tables are cut over.");
+            batch.say("Views cannot be mirrored. Import them with --views once their tables are cut over.");
         }
         sorted.sort(Comparator.comparing(item -> item.name.toString()));
         return batch.run(
@@ -131,13 +136,13 @@ final class Import {
     private List<Namespace> list(Namespace namespace) {
         if (!namespace.isEmpty()) {
             List<Item> found = new ArrayList<>();
-            if (options.selection.patterns().isEmpty()) {
+            if (options.selection.patterns().isEmpty() && !options.onlyViews) {
                 create(options.inTarget(namespace));
             }
             source.catalog().listTables(namespace).forEach(name -> found.add(new Item(name, false)));
             source.viewsIn(namespace, why -> batch.say("The source lists no views in " + namespace + ": " + why))
                     .forEach(name -> found.add(new Item(name, true)));
-            found.removeIf(item -> !isChosen.test(item.name));
+            found.removeIf(item -> !isChosen.test(item.name) || (options.onlyViews && !item.isView));
             if (!found.isEmpty()) {
                 create(options.inTarget(namespace));
             }
@@ -212,6 +217,10 @@ final class Import {
             Copies.require(original, held);
             return false;
         }
+        if (moving.get().namespaces.contains(to.namespace())) {
+            throw new Failure(
+                    "Its namespace is moving in without a freeze, so it may have writers, and a plain import would fork it unseen. Add --follow.");
+        }
         if (requireRetention != null) {
             requireRetention.accept(name.namespace(), original);
         }
@@ -226,7 +235,7 @@ final class Import {
     /** The nodes ask the source themselves. */
     private boolean mirror(
             TableIdentifier name, TableIdentifier to, @Nullable BiConsumer<Namespace, TableMetadata> requireRetention) {
-        if (cutOver.get().contains(Names.of(to))) {
+        if (moving.get().cutOver.contains(Names.of(to))) {
             return false;
         }
         if (requireRetention != null) {
@@ -242,7 +251,8 @@ final class Import {
             return false;
         }
         Map<String, ?> body = Map.of("name", to.name(), "source", sourceId.get(), "original", Names.identifier(name));
-        return nodes.get().postOnce(Names.pathOf(to.namespace()) + "/mirrors", body)
+        return nodes.get()
+                .postOnce(Names.pathOf(to.namespace()) + "/mirrors", body)
                 .path("created")
                 .asBoolean();
     }
@@ -271,14 +281,17 @@ final class Import {
         return nodes.get().post("/v1/sources", settings).path("source").asText();
     }
 
-    private Set<String> listCutOver() {
-        return nodes.get()
-                .get("/v1/mirrors")
-                .path("tables")
-                .valueStream()
-                .filter(table -> table.has("last-file"))
-                .map(Names::ofTable)
-                .collect(Collectors.toSet());
+    private Moving listMoving() {
+        List<JsonNode> all =
+                nodes.get().get("/v1/mirrors").path("tables").valueStream().toList();
+        return new Moving(
+                all.stream()
+                        .filter(table -> table.has("last-file"))
+                        .map(Names::ofTable)
+                        .collect(Collectors.toSet()),
+                all.stream()
+                        .map(table -> TableIdentifierParser.fromJson(table).namespace())
+                        .collect(Collectors.toSet()));
     }
 
     private void sayIfRenamed(TableIdentifier name, TableIdentifier expected, TableIdentifier copy) {

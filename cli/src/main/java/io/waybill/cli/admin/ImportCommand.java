@@ -86,6 +86,9 @@ public final class ImportCommand implements Callable<Integer> {
             description = "Mirror the tables read-only, while the source goes on, until `waybill cut-over`.")
     private boolean follows;
 
+    @Option(names = "--views", description = "Only views.")
+    private boolean onlyViews;
+
     @Option(names = "--dry-run", description = "Say what would be brought in, and change nothing.")
     private boolean isDryRun;
 
@@ -108,9 +111,12 @@ public final class ImportCommand implements Callable<Integer> {
                 new Selection(namespace, tables),
                 Names.namespace(requireNonNullElse(into, namespace)),
                 follows,
+                onlyViews,
                 isDryRun);
         if (options.into().isEmpty() && !namespace.isEmpty()) {
             throw new Failure.Usage("--into needs a namespace.");
+        } else if (follows && onlyViews) {
+            throw new Failure.Usage("Views cannot be mirrored, so --views goes without --follow.");
         }
         Supplier<NodeClient> client =
                 Suppliers.memoize(() -> login.apply(new NodeClient(nodes, Duration.ofMinutes(2))));

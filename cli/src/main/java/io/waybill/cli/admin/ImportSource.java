@@ -95,7 +95,8 @@ final class ImportSource implements Closeable {
 
     /** Fails unless the nodes can read the file. */
     byte[] read(String location) {
-        return waybill.get().ask("/v1/metadata-file", Map.of("metadata-location", location))
+        return waybill.get()
+                .ask("/v1/metadata-file", Map.of("metadata-location", location))
                 .toString()
                 .getBytes(UTF_8);
     }

@@ -16,7 +16,9 @@ import picocli.CommandLine.Parameters;
 @Command(name = "namespace", description = "List, create and drop namespaces.")
 public final class NamespaceCommands {
     @Command(description = "List the namespaces below one, or all of them.")
-    void list(@Mixin Remote remote, @Parameters(paramLabel = "NAMESPACE", arity = "0..1", defaultValue = "") String namespace) {
+    void list(
+            @Mixin Remote remote,
+            @Parameters(paramLabel = "NAMESPACE", arity = "0..1", defaultValue = "") String namespace) {
         ArrayNode rows = Output.object().arrayNode();
         forEachBelow(remote.client(), namespace, child -> rows.addObject().put("namespace", child));
         remote.table(rows, "namespace");
@@ -26,9 +28,13 @@ public final class NamespaceCommands {
     void create(
             @Mixin Remote remote,
             @Parameters(paramLabel = "NAMESPACE") String namespace,
-            @Parameters(paramLabel = "NAME=VALUE", arity = "0..*", description = "Its properties.") @Nullable Map<String, String> properties) {
+            @Parameters(paramLabel = "NAME=VALUE", arity = "0..*", description = "Its properties.") @Nullable
+                    Map<String, String> properties) {
         Map<String, ?> body = Map.of(
-                "namespace", List.of(named(namespace).levels()), "properties", Objects.requireNonNullElse(properties, Map.of()));
+                "namespace",
+                List.of(named(namespace).levels()),
+                "properties",
+                Objects.requireNonNullElse(properties, Map.of()));
         remote.client().postOnce("/v1/namespaces", body);
         remote.done(namespace + " is created.");
     }
@@ -41,7 +47,9 @@ public final class NamespaceCommands {
 
     /** Each comes before those in it. */
     static void forEachBelow(NodeClient client, String namespace, Consumer<String> action) {
-        String query = namespace.isEmpty() ? "/v1/namespaces?" : "/v1/namespaces?parent=" + Names.encodeNamespace(namespace) + "&";
+        String query = namespace.isEmpty()
+                ? "/v1/namespaces?"
+                : "/v1/namespaces?parent=" + Names.encodeNamespace(namespace) + "&";
         TableCommands.forEachListed(client, query, "namespaces", levels -> {
             action.accept(Names.ofNamespace(levels));
             forEachBelow(client, Names.ofNamespace(levels), action);

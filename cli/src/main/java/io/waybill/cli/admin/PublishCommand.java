@@ -13,7 +13,9 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "publish", description = "Fast-forward main to a branch in several tables, all or none. It is safe to run again.")
+@Command(
+        name = "publish",
+        description = "Fast-forward main to a branch in several tables, all or none. It is safe to run again.")
 public final class PublishCommand implements Runnable {
     @Mixin
     private final Remote remote = new Remote();
@@ -24,10 +26,16 @@ public final class PublishCommand implements Runnable {
     @Option(names = "--branch", required = true, paramLabel = "BRANCH")
     private String branch = "";
 
-    @Option(names = "--at", paramLabel = "TABLE=SNAPSHOT", description = "Publish only if that table's branch is still at the snapshot that was audited.")
+    @Option(
+            names = "--at",
+            paramLabel = "TABLE=SNAPSHOT",
+            description = "Publish only if that table's branch is still at the snapshot that was audited.")
     private Map<String, Long> audited = new HashMap<>();
 
-    @Option(names = "--key", paramLabel = "UUID", description = "A UUIDv7. For a day, a rerun with it only repeats the first answer.")
+    @Option(
+            names = "--key",
+            paramLabel = "UUID",
+            description = "A UUIDv7. For a day, a rerun with it only repeats the first answer.")
     private @Nullable UUID key;
 
     @Override
@@ -41,7 +49,10 @@ public final class PublishCommand implements Runnable {
             changes.getLast().compute("snapshot-id", (_, _) -> audited.get(table));
         }
         remote.client()
-                .postOnce("/v1/transactions/publish", Map.of("branch", branch, "table-changes", changes), key == null ? NodeClient.newKey() : key);
+                .postOnce(
+                        "/v1/transactions/publish",
+                        Map.of("branch", branch, "table-changes", changes),
+                        key == null ? NodeClient.newKey() : key);
         remote.done("Main has %s in %s.".formatted(branch, String.join(", ", tables)));
     }
 }

@@ -4,8 +4,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.waybill.cli.Failure;
 import io.waybill.cli.NodeClient;
 import io.waybill.tables.state.SinkCheckpoint;
-import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 

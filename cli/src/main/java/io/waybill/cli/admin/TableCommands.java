@@ -26,7 +26,9 @@ public final class TableCommands {
     private static final String TABLE = "NAMESPACE.TABLE";
 
     @Command(description = "List the tables in a namespace and below it, or all of them.")
-    void list(@Mixin Remote remote, @Parameters(paramLabel = "NAMESPACE", arity = "0..1", defaultValue = "") String namespace) {
+    void list(
+            @Mixin Remote remote,
+            @Parameters(paramLabel = "NAMESPACE", arity = "0..1", defaultValue = "") String namespace) {
         ArrayNode rows = Output.object().arrayNode();
         NodeClient client = remote.client();
         Consumer<String> listTables = name -> forEachListed(
@@ -196,10 +198,18 @@ public final class TableCommands {
     }
 
     @Command(description = "Give a table another name, which may be in another namespace.")
-    void rename(@Mixin Remote remote, @Parameters(paramLabel = TABLE) String table, @Parameters(paramLabel = "NEW_NAME") String to) {
-        remote.client().postOnce(
-                "/v1/tables/rename",
-                Map.of("source", Names.identifier(Names.table(table)), "destination", Names.identifier(Names.table(to))));
+    void rename(
+            @Mixin Remote remote,
+            @Parameters(paramLabel = TABLE) String table,
+            @Parameters(paramLabel = "NEW_NAME") String to) {
+        remote.client()
+                .postOnce(
+                        "/v1/tables/rename",
+                        Map.of(
+                                "source",
+                                Names.identifier(Names.table(table)),
+                                "destination",
+                                Names.identifier(Names.table(to))));
         remote.done(table + " is now " + to + ".");
     }
 
@@ -213,13 +223,19 @@ public final class TableCommands {
     }
 
     @Command(description = "Remove a tag.")
-    void untag(@Mixin Remote remote, @Parameters(paramLabel = TABLE) String table, @Parameters(paramLabel = "TAG") String tag) {
+    void untag(
+            @Mixin Remote remote,
+            @Parameters(paramLabel = TABLE) String table,
+            @Parameters(paramLabel = "TAG") String tag) {
         new TableRefs(remote.client(), table).untag(tag);
         remote.done("The tag " + tag + " is removed.");
     }
 
     @Command(name = "rollback", description = "Take main back to one of its ancestors. The schema stays as it is.")
-    void rollBack(@Mixin Remote remote, @Parameters(paramLabel = TABLE) String table, @ArgGroup(multiplicity = "1") TableRefs.Point point) {
+    void rollBack(
+            @Mixin Remote remote,
+            @Parameters(paramLabel = TABLE) String table,
+            @ArgGroup(multiplicity = "1") TableRefs.Point point) {
         TableRefs refs = new TableRefs(remote.client(), table);
         remote.done("Main is at snapshot %d. It was at %d.".formatted(refs.rollBack(point), refs.head()));
     }

@@ -25,7 +25,10 @@ final class TableRefs {
         @Option(names = "--snapshot", paramLabel = "ID")
         private @Nullable Long snapshotId;
 
-        @Option(names = "--at", paramLabel = "TIME", description = "The snapshot that main was at then, such as 2027-01-08T09:30:00Z.")
+        @Option(
+                names = "--at",
+                paramLabel = "TIME",
+                description = "The snapshot that main was at then, such as 2027-01-08T09:30:00Z.")
         private Instant time = Instant.EPOCH;
     }
 
@@ -79,11 +82,13 @@ final class TableRefs {
     }
 
     private long find(Point point) {
-        String start = point.snapshotId != null ? "snapshot=" + point.snapshotId : "time-ms=" + point.time.toEpochMilli();
+        String start =
+                point.snapshotId != null ? "snapshot=" + point.snapshotId : "time-ms=" + point.time.toEpochMilli();
         JsonNode found = history("limit=1&" + start).path("entries").path(0);
         if (found.isMissingNode()) {
-            throw new Failure.Usage(
-                    "%s has no snapshot %s.".formatted(table, point.snapshotId != null ? point.snapshotId : "from " + point.time + " or before"));
+            throw new Failure.Usage("%s has no snapshot %s."
+                    .formatted(
+                            table, point.snapshotId != null ? point.snapshotId : "from " + point.time + " or before"));
         }
         return found.path("snapshot-id").asLong();
     }
@@ -101,7 +106,9 @@ final class TableRefs {
                     wanted = snapshot.path("parent-snapshot-id").asLong(met);
                 }
             }
-            start = page.has("next") ? "cursor=" + Names.encode(page.path("next").asText()) : null;
+            start = page.has("next")
+                    ? "cursor=" + Names.encode(page.path("next").asText())
+                    : null;
         }
         return false;
     }
@@ -111,17 +118,26 @@ final class TableRefs {
     }
 
     private void move(String name, ObjectNode ref, long snapshotId) {
-        commit(ref.put("action", "set-snapshot-ref").put("ref-name", name).put("snapshot-id", snapshotId), unchanged(name));
+        commit(
+                ref.put("action", "set-snapshot-ref").put("ref-name", name).put("snapshot-id", snapshotId),
+                unchanged(name));
     }
 
     private JsonNode unchanged(String name) {
-        return Output.object().put("type", "assert-ref-snapshot-id").put("ref", name).set("snapshot-id", all().path(name).get("snapshot-id"));
+        return Output.object()
+                .put("type", "assert-ref-snapshot-id")
+                .put("ref", name)
+                .set("snapshot-id", all().path(name).get("snapshot-id"));
     }
 
     private void commit(JsonNode update, JsonNode... conditions) {
         ObjectNode change = Output.object().putPOJO("identifier", Names.identifier(Names.table(table)));
         change.putArray("updates").add(update);
-        change.putArray("requirements").addAll(List.of(conditions)).addObject().put("type", "assert-table-uuid").set("uuid", metadata.get("table-uuid"));
+        change.putArray("requirements")
+                .addAll(List.of(conditions))
+                .addObject()
+                .put("type", "assert-table-uuid")
+                .set("uuid", metadata.get("table-uuid"));
         client.postOnce("/v1/transactions/commit?sees-all-history=true", Map.of("table-changes", List.of(change)));
     }
 }

@@ -1,7 +1,5 @@
 package io.waybill.client.spark;
 
-import java.util.stream.IntStream;
-import java.util.Arrays;
 import io.waybill.client.Commit;
 import io.waybill.client.WaybillCatalog;
 import java.util.ArrayList;
@@ -26,8 +24,26 @@ import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.sql.types.StructType;
 
 /** {@code CALL system.publish(branch, tables [, snapshot_ids])}, which is {@link WaybillCatalog#publish}. */
-record PublishProcedure(SparkCatalog catalog, WaybillCatalog client, boolean hasIds) implements UnboundProcedure, BoundProcedure {
+record PublishProcedure(SparkCatalog catalog, WaybillCatalog client) implements BoundProcedure {
     static final String NAME = "publish";
+
+    /** A class of its own, since Spark neither orders nor completes the arguments of what is bound already. */
+    record Unbound(PublishProcedure procedure) implements UnboundProcedure {
+        @Override
+        public String name() {
+            return NAME;
+        }
+
+        @Override
+        public String description() {
+            return procedure.description();
+        }
+
+        @Override
+        public BoundProcedure bind(StructType input) {
+            return procedure;
+        }
+    }
 
     @Override
     public String name() {
@@ -40,19 +56,15 @@ record PublishProcedure(SparkCatalog catalog, WaybillCatalog client, boolean has
     }
 
     @Override
-    public BoundProcedure bind(StructType input) {
-        // Spark gives a parameter its default only if another argument has a name.
-        return new PublishProcedure(catalog, client, input.fields().length > 2);
-    }
-
-    @Override
     public ProcedureParameter[] parameters() {
-        ProcedureParameter[] all = {
+        return new ProcedureParameter[] {
             ProcedureParameter.in("branch", DataTypes.StringType).build(),
-            ProcedureParameter.in("tables", DataTypes.createArrayType(DataTypes.StringType)).build(),
-            ProcedureParameter.in("snapshot_ids", DataTypes.createArrayType(DataTypes.LongType)).build()
+            ProcedureParameter.in("tables", DataTypes.createArrayType(DataTypes.StringType))
+                    .build(),
+            ProcedureParameter.in("snapshot_ids", DataTypes.createArrayType(DataTypes.LongType))
+                    .defaultValue("NULL")
+                    .build()
         };
-        return Arrays.copyOf(all, hasIds ? 3 : 2);
     }
 
     @Override
@@ -62,9 +74,9 @@ record PublishProcedure(SparkCatalog catalog, WaybillCatalog client, boolean has
 
     @Override
     public Iterator<Scan> call(InternalRow input) {
-        require(IntStream.range(0, input.numFields()).noneMatch(input::isNullAt), "An argument is null");
+        require(!input.isNullAt(0) && !input.isNullAt(1), "Give a branch and its tables");
         ArrayData names = input.getArray(1);
-        ArrayData ids = hasIds ? input.getArray(2) : null;
+        ArrayData ids = input.isNullAt(2) ? null : input.getArray(2);
         require(ids == null || ids.numElements() == names.numElements(), "Give one snapshot id for each table");
         List<TableIdentifier> tables = new ArrayList<>();
         Map<TableIdentifier, Long> audited = new HashMap<>();
@@ -78,16 +90,19 @@ record PublishProcedure(SparkCatalog catalog, WaybillCatalog client, boolean has
         try {
             client.publish(Commit.create(), input.getString(0), tables, audited);
         } finally {
-            tables.forEach(table -> catalog.invalidateTable(Identifier.of(table.namespace().levels(), table.name())));
+            tables.forEach(table ->
+                    catalog.invalidateTable(Identifier.of(table.namespace().levels(), table.name())));
         }
         return Collections.emptyIterator();
     }
 
     /** As Iceberg's procedures do. */
     private TableIdentifier resolve(String name) {
-        Spark3Util.CatalogAndIdentifier found = Spark3Util.catalogAndIdentifier("tables", SparkSession.active(), name, catalog);
+        Spark3Util.CatalogAndIdentifier found =
+                Spark3Util.catalogAndIdentifier("tables", SparkSession.active(), name, catalog);
         require(found.catalog().equals(catalog), name + " is not in the catalog " + catalog.name());
-        return TableIdentifier.of(Namespace.of(found.identifier().namespace()), found.identifier().name());
+        return TableIdentifier.of(
+                Namespace.of(found.identifier().namespace()), found.identifier().name());
     }
 
     private static void require(boolean holds, String otherwise) {

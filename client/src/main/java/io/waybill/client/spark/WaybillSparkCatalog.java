@@ -32,14 +32,16 @@ public final class WaybillSparkCatalog extends SparkCatalog {
     @Override
     public UnboundProcedure loadProcedure(Identifier name) {
         return isSystem(name.namespace()) && name.name().equalsIgnoreCase(PublishProcedure.NAME)
-                ? new PublishProcedure(this, requireNonNull(client), true)
+                ? new PublishProcedure.Unbound(new PublishProcedure(this, requireNonNull(client)))
                 : super.loadProcedure(name);
     }
 
     @Override
     public Identifier[] listProcedures(String[] namespace) {
-        Stream<Identifier> own = isSystem(namespace) ? Stream.of(Identifier.of(SYSTEM, PublishProcedure.NAME)) : Stream.empty();
-        return Stream.concat(Arrays.stream(super.listProcedures(namespace)), own).toArray(Identifier[]::new);
+        Stream<Identifier> own =
+                isSystem(namespace) ? Stream.of(Identifier.of(SYSTEM, PublishProcedure.NAME)) : Stream.empty();
+        return Stream.concat(Arrays.stream(super.listProcedures(namespace)), own)
+                .toArray(Identifier[]::new);
     }
 
     private static boolean isSystem(String[] namespace) {

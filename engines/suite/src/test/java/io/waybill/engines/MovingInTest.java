@@ -118,6 +118,11 @@ class MovingInTest {
         spark.run("INSERT INTO " + table + " VALUES (" + rows.incrementAndGet() + ")");
         assertRows(table, rows.get());
         assertThat(spark.run("SHOW TABLES IN " + source + ".busy")).containsExactly("busy|parcels|false");
+        spark.run("CREATE TABLE " + source + ".busy.late (id INT)");
+        if (source.equals("rest")) {
+            assertThat(waybill("import", SOURCES.get(source).getFirst(), "--namespace=busy", "--into=team.rest_busy").err())
+                    .contains("busy.late: Its namespace is moving in", "busy.parcels: Waybill mirrors it");
+        }
         assertThat(succeed("cut-over", "status", "--namespace=team." + source + "_busy")).contains("1 closed, 1 mirrored");
         assertThat(succeed("cut-over", "forget", table)).contains("1 forgotten");
         assertNoNodeHasThePassword();

@@ -3,10 +3,10 @@ package io.waybill.harness.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.waybill.catalog.Lake;
 import io.waybill.client.Commit;
 import io.waybill.client.WaybillCatalog;
 import io.waybill.client.transport.Answer;
-import io.waybill.catalog.Lake;
 import io.waybill.harness.operations.Operator;
 import java.io.IOException;
 import java.time.Instant;
@@ -35,7 +35,13 @@ class EverydayCommandsTest extends OnACluster {
         assertFails("not among", "publish", "--branch=audit", spelled, "--at", name + "=1");
         assertThat(stock.loadTable(second).currentSnapshot()).isNull();
 
-        Object[] command = {"publish", "--branch=audit", name, spelled, "--key=" + Commit.create().key()};
+        Object[] command = {
+            "publish",
+            "--branch=audit",
+            name,
+            spelled,
+            "--key=" + Commit.create().key()
+        };
         succeed(command);
         append(other, "audit");
         succeed(command);
@@ -72,7 +78,8 @@ class EverydayCommandsTest extends OnACluster {
         String inner = name.namespace() + ".eu.north";
         succeed("namespace", "create", inner, "owner=freight");
         assertThat(succeed("namespace", "list", name.namespace())).contains(name.namespace() + ".eu\n", inner);
-        assertThat(stock.loadNamespaceMetadata(Namespace.of(inner.split("\\.", -1)))).containsEntry("owner", "freight");
+        assertThat(stock.loadNamespaceMetadata(Namespace.of(inner.split("\\.", -1))))
+                .containsEntry("owner", "freight");
         assertFails("already exists", "namespace", "create", inner);
         assertFails("no namespace's name", "namespace", "create", "a..b");
         assertFails("Did you mean", "namespace", "create", inner + "2", "waybill.manged=true");
@@ -83,7 +90,8 @@ class EverydayCommandsTest extends OnACluster {
         succeed("table", "rename", inner + ".scans", name);
         succeed("namespace", "drop", inner);
 
-        assertThat(stock.listNamespaces(Namespace.of(name.namespace().toString(), "eu"))).isEmpty();
+        assertThat(stock.listNamespaces(Namespace.of(name.namespace().toString(), "eu")))
+                .isEmpty();
         assertThat(stock.tableExists(name)).isTrue();
     }
 
@@ -102,7 +110,12 @@ class EverydayCommandsTest extends OnACluster {
         assertFails("not free", "table", "tag", name, "side");
         assertFails("no snapshot 5", "table", "rollback", name, "--snapshot=5");
         assertFails("or before", "table", "rollback", name, "--at=2001-01-01T00:00:00Z");
-        assertFails("not among the ancestors", "table", "rollback", name, "--snapshot=" + observed.refs().get("side").snapshotId());
+        assertFails(
+                "not among the ancestors",
+                "table",
+                "rollback",
+                name,
+                "--snapshot=" + observed.refs().get("side").snapshotId());
         assertFails("no tag 'side'", "table", "untag", name, "side");
         assertThat(succeed("table", "rollback", name, "--at=" + then)).contains("It was at " + bad);
         succeed("table", "untag", name, "good");
@@ -132,6 +145,8 @@ class EverydayCommandsTest extends OnACluster {
     }
 
     private static Operator.Result run(Object... words) {
-        return Operator.waybill(Stream.concat(Stream.of(words), Stream.of("--uri=" + cluster.uris().getLast())).toArray());
+        return Operator.waybill(Stream.concat(
+                        Stream.of(words), Stream.of("--uri=" + cluster.uris().getLast()))
+                .toArray());
     }
 }

@@ -104,7 +104,7 @@ public record Gauges(
         add(
                 to,
                 "unwatched.tables",
-                "Tables whose source this node's last sweep could not ask for forks",
+                "This node's tables whose source could not be asked for forks at the last try",
                 () -> catalog.sumOfForks(ForkWatch.Stats::unwatched));
         storage.bindTo(to);
         new JvmMemoryMetrics().bindTo(to);

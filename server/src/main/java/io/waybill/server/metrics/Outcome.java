@@ -22,7 +22,11 @@ enum Outcome {
     UNKNOWN;
 
     static final Set<Operation> COMMITS = EnumSet.of(
-            Operation.COMMIT_TABLE, Operation.APPEND, Operation.COMMIT_TRANSACTION, Operation.APPEND_TRANSACTION, Operation.PUBLISH);
+            Operation.COMMIT_TABLE,
+            Operation.APPEND,
+            Operation.COMMIT_TRANSACTION,
+            Operation.APPEND_TRANSACTION,
+            Operation.PUBLISH);
 
     /** A message cannot hold this, since its quotes are escaped. */
     private static final String CANNOT_TELL_TYPE = "\"type\":\"" + Problem.CANNOT_TELL.type() + '"';

@@ -90,7 +90,7 @@ public final class OpenSources implements Source.Opener, AutoCloseable {
                 .map(Map.Entry::getKey)
                 .findFirst()
                 .orElseGet(() -> new SecureRandom().nextLong());
-        Parallel.await(own.propose(new Command(null, List.of(), List.of(SourceRows.put(id, sealed)))));
+        Parallel.await(own.propose(new Command(null, List.of(), SourceRows.put(id, sealed, own.now()))));
         return JsonUtil.mapper().createObjectNode().put("source", SourceRows.spell(id));
     }
 

@@ -1,9 +1,7 @@
 package io.waybill.server.sources;
 
-import org.apache.iceberg.PartitionSpec;
-import org.apache.iceberg.Schema;
-import org.apache.iceberg.TableMetadata;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -12,6 +10,9 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.zip.GZIPOutputStream;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.exceptions.NotFoundException;
 import org.apache.iceberg.inmemory.InMemoryInputFile;
@@ -50,7 +51,8 @@ public final class SourceFiles implements FileIO {
 
     /** For a client that loads a table only to see that it exists. */
     static <T> T withBlankTables(Supplier<T> work) {
-        TableMetadata blank = TableMetadata.newTableMetadata(new Schema(), PartitionSpec.unpartitioned(), "/blank", Map.of());
+        TableMetadata blank =
+                TableMetadata.newTableMetadata(new Schema(), PartitionSpec.unpartitioned(), "/blank", Map.of());
         return readingBy(_ -> TableMetadataParser.toJson(blank).getBytes(UTF_8), work);
     }
 
