@@ -260,7 +260,8 @@ def test_a_bad_or_silent_address_is_named(gateway: Gateway) -> None:
             WaybillCatalog("freight", **{"uri": uri, "waybill.read-deadline-ms": "200"})
 
 
-def test_branches_are_published_together_and_only_as_audited(catalog: WaybillCatalog, name: str) -> None:
+def test_branches_are_published_together_and_only_as_audited(cluster: Cluster, name: str) -> None:
+    catalog = WaybillCatalog("freight", uri=cluster.uris[0])
     names = [name, name + "2"]
     heads = {}
     for each in names:
