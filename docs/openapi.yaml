@@ -766,6 +766,7 @@ paths:
       summary: The tables that need upkeep, worst first
       description: |
         It covers the tables that the caller may read, and includes every commit that was acknowledged before the call.
+        While over 10,000 tables are changing, a new finding may take half a minute.
         A namespace that does not exist has no tables. Each call ranks anew, so a table may move between pages.
       parameters:
         - { name: namespace, in: query, description: 'Only tables in or below it. Levels are separated by `%1F`.', schema: { type: string } }
@@ -776,7 +777,7 @@ paths:
           schema: { type: array, items: { $ref: '#/components/schemas/Finding' } }
         - name: upkeep
           in: query
-          description: Lists instead all tables that ask for upkeep, or those for which it has work.
+          description: Lists instead all tables that ask for upkeep, or those for which it has work. The reply then lacks `tables`.
           schema: { type: string, enum: [all, due] }
         - { name: limit, in: query, schema: { type: integer, minimum: 0, maximum: 1000, default: 100 } }
         - { name: offset, in: query, schema: { type: integer, minimum: 0, default: 0 } }
@@ -1095,9 +1096,9 @@ components:
 
     Health:
       type: object
-      required: [tables, findings, ranking]
+      required: [findings, ranking]
       properties:
-        tables: { type: integer, description: 'How many were looked at, healthy ones too.' }
+        tables: { type: integer, description: 'How many there are, healthy ones too. Absent if `upkeep` was given.' }
         findings: { type: object, description: How many tables have each finding., additionalProperties: { type: integer } }
         ranking:
           type: array

@@ -1,5 +1,6 @@
 package io.waybill.catalog;
 
+import org.junit.jupiter.api.BeforeEach;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
@@ -23,8 +24,12 @@ class IdleTablesTest {
     private final TestCatalog catalog = new TestCatalog();
     private final List<Command> commands = new CopyOnWriteArrayList<>();
 
-    @Test
-    void sixHundredNewTablesCostThreeCommandsAndNoFile() {
+    @BeforeEach
+    void beginTheFirstReview() {
+        catalog.owner.sweep(_ -> true);
+    }
+
+    @Test void sixHundredNewTablesCostThreeCommandsAndNoFile() {
         create(600);
         int writes = catalog.writes.get();
 
@@ -74,7 +79,7 @@ class IdleTablesTest {
         sweep(() -> setOnNamespace("waybill.expire.enabled", "true"));
 
         assertThat(changedTables()).hasSize(10);
-        assertThat(commands.size()).isEqualTo(1);
+        assertThat(commands.size()).as("the one that went stale, and the namespace's review").isEqualTo(2);
     }
 
     @Test

@@ -30,6 +30,8 @@ public enum KeyTag {
     TABLE('t', Scope.CLUSTER),
     /** A table that background work has yet to visit. */
     CHANGED('d'),
+    /** When background work is to visit a table that does not change, and which namespaces it has yet to go through. */
+    REMINDER('a'),
     /** Whether a table that came back has been searched for missing files. */
     CHECKED('r'),
     /** The runs of an erased table, for a later register. */

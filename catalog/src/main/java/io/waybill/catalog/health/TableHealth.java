@@ -1,5 +1,8 @@
 package io.waybill.catalog.health;
 
+import io.waybill.catalog.upkeep.UpkeepRow;
+import io.waybill.tables.state.Head;
+import io.waybill.ledger.Rows;
 import static io.waybill.protocol.Finding.DELETE_FILES_LEFT;
 import static io.waybill.protocol.Finding.FILES_THRESHOLD;
 import static io.waybill.protocol.Finding.MANIFESTS_THRESHOLD;
@@ -53,7 +56,7 @@ public record TableHealth(
             .reversed();
 
     /** All that a judgement rests on. */
-    static final List<String> PROPERTIES = List.of(
+    private static final List<String> PROPERTIES = List.of(
             Profile.PROPERTY,
             Profile.UPKEEP,
             Retention.ENABLED,
@@ -70,8 +73,13 @@ public record TableHealth(
     /** A table that grows steadily then has three times as long left as it has taken. */
     private static final double LIMIT_THRESHOLD = 0.25;
 
-    /** @param isErasing is asked only if the table has upkeep */
-    static TableHealth of(TableIdentifier name, TableCounts counts, Inherited inherited, BooleanSupplier isErasing) {
+    /** The counts that a judgement needs, from rows at one log position. */
+    public static TableCounts count(Rows rows, long tableId, Head head, List<String> warehouses) {
+        return TableCounts.read(rows, tableId, head, PROPERTIES, warehouses);
+    }
+
+    /** @param rows are read only if the table has upkeep */
+    public static TableHealth of(TableIdentifier name, TableCounts counts, Inherited inherited, Rows rows) {
         Function<String, @Nullable String> properties = it -> inherited.get(counts.properties(), it);
         long shown = counts.shownUnder(WindowRule.of(properties));
         boolean isManaged = Boolean.parseBoolean(properties.apply(Managed.PROPERTY));
@@ -92,7 +100,7 @@ public record TableHealth(
         scores.values().removeIf(score -> score < 1);
         Upkeep upkeep = !Boolean.parseBoolean(properties.apply(Profile.UPKEEP))
                 ? Upkeep.OFF
-                : !Collections.disjoint(scores.keySet(), Finding.CURED_BY_COMPACTION) || isErasing.getAsBoolean()
+                : !Collections.disjoint(scores.keySet(), Finding.CURED_BY_COMPACTION) || UpkeepRow.read(rows, counts.tableId()).isErasing()
                         ? Upkeep.DUE
                         : Upkeep.IDLE;
         return new TableHealth(

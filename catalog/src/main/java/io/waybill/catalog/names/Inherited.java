@@ -37,9 +37,6 @@ public final class Inherited {
     private static final Derivation<Namespace, List<Level>> LEVELS =
             new Derivation<>("inherited", (rows, namespace) -> read(rows::get, namespace));
 
-    /** For what a table's own properties say by themselves. */
-    static final Inherited NOTHING = new Inherited(List::of, READY);
-
     /** The namespaces that have a row, the nearest first. */
     private final Supplier<List<Level>> levels;
 

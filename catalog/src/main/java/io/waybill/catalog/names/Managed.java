@@ -64,7 +64,10 @@ public record Managed(Rows rows, Inherited inherited) {
     /** Whether a table that is not at hand has a {@link #grace}. */
     public boolean hasGrace(long tableId) {
         Definition.Placement table = Definition.placement(rows, tableId);
-        return table != null && collects(table.properties()) && allowsGc(table.properties());
+        return table != null && hasGrace(table); }
+
+    public boolean hasGrace(Definition.Placement table) {
+        return collects(table.properties()) && allowsGc(table.properties());
     }
 
     /** What the nearest {@code gc.enabled} says. Expiry, the collector and purges all ask here. */
@@ -99,18 +102,8 @@ public record Managed(Rows rows, Inherited inherited) {
         return expires(table.properties());
     }
 
-    boolean expires(Map<String, String> own) {
+    public boolean expires(Map<String, String> own) {
         return retentionBy(property -> inherited.get(own, property)) != null;
-    }
-
-    /** Whether a table asks for a retention itself, which a pause from above or the cluster's format may only put off. */
-    public static boolean asksForRetention(Definition table) {
-        return retentionBy(property -> Inherited.NOTHING.get(table, property)) != null;
-    }
-
-    /** Whether a table that sets nothing itself has a retention. */
-    public boolean passesOnRetention() {
-        return retentionBy(inherited::get) != null;
     }
 
     private static @Nullable Retention retentionBy(Function<String, @Nullable String> properties) {

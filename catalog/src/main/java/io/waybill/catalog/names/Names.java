@@ -1,5 +1,6 @@
 package io.waybill.catalog.names;
 
+import java.util.concurrent.atomic.AtomicReference;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.waybill.catalog.keys.Transaction;
@@ -55,16 +56,31 @@ public final class Names {
 
     /** Visits the name and id of each table in a namespace. */
     public static void forEachTable(Rows rows, Namespace namespace, BiConsumer<TableIdentifier, Long> visitor) {
-        byte[] start = namesIn(namespace).pack();
-        rows.scan(start, namesIn(namespace).packEnd(), (key, row) -> {
+        var _ = forEachTableInPage(rows, namespace, new byte[0], Integer.MAX_VALUE, visitor);
+}
+
+/**
+     * Visits the tables among so many of a namespace's names, and returns where the next page begins, or null after the last.
+     *
+     * @param from empty for the first page
+     */
+    public static byte @Nullable [] forEachTableInPage(
+            Rows rows, Namespace namespace, byte[] from, int size, BiConsumer<TableIdentifier, Long> visitor) {
+        int start = namesIn(namespace).pack().length;
+        AtomicReference<byte @Nullable []> next = new AtomicReference<>();
+        int[] left = {size};
+        rows.scan(namesIn(namespace).raw(from).pack(), namesIn(namespace).packEnd(), (key, row) -> {
+            if (left[0]-- == 0) {
+                next.set(Arrays.copyOfRange(key, start, key.length));
+                return false;
+            }
             Long id = tableId(row);
             if (id != null) {
-                visitor.accept(
-                        TableIdentifier.of(namespace, new String(key, start.length, key.length - start.length, UTF_8)),
-                        id);
+                visitor.accept(TableIdentifier.of(namespace, new String(key, start, key.length - start, UTF_8)), id);
             }
             return true;
         });
+        return next.get();
     }
 
     /** Visits the name and row of each view in the catalog. */
@@ -109,7 +125,7 @@ public final class Names {
                 : Optional.empty();
     }
 
-    private static Namespace readNamespace(Unpacker in) {
+    static Namespace readNamespace(Unpacker in) {
         String[] levels = new String[in.count()];
         Arrays.setAll(levels, _ -> in.text());
         return Namespace.of(levels);

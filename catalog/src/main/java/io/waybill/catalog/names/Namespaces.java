@@ -87,6 +87,9 @@ public final class Namespaces {
         removals.forEach(key -> (properties.remove(key) == null ? missing : removed).add(key));
         properties.putAll(updates);
         put(transaction, namespace, properties);
+        if (!Maps.filterKeys(before, Inherited::applies).equals(Maps.filterKeys(properties, Inherited::applies))) {
+            transaction.edit(List.of(Review.of(namespace).put()));
+        }
         transaction.announce(
                 Event.of(Event.Kind.UPDATE_NAMESPACE, namespace, Alteration.ofProperties(before, properties)));
         return Outcome.done(reply);
@@ -142,18 +145,19 @@ public final class Namespaces {
 
     /** Visits every namespace below one. */
     public static void forEachBelow(Rows rows, Namespace parent, Consumer<Namespace> visitor) {
-        Packer prefix = Names.childrenOf(parent);
-        int start = prefix.pack().length;
-        List<String> names = new ArrayList<>();
-        rows.scan(
-                prefix.pack(),
-                prefix.packEnd(),
-                (key, _) -> names.add(new String(key, start, key.length - start, UTF_8)));
-        for (String name : names) {
-            Namespace child = Namespace.of(ObjectArrays.concat(parent.levels(), name));
+        for (Namespace child : childrenOf(rows, parent)) {
             visitor.accept(child);
             forEachBelow(rows, child, visitor);
         }
+    }
+
+    public static List<Namespace> childrenOf(Rows rows, Namespace parent) {
+        Packer prefix = Names.childrenOf(parent);
+        int start = prefix.pack().length;
+        List<Namespace> children = new ArrayList<>();
+        rows.scan(prefix.pack(), prefix.packEnd(), (key, _) -> children.add(
+            Namespace.of(ObjectArrays.concat(parent.levels(), new String(key, start, key.length - start, UTF_8)))));
+        return children;
     }
 
     /** Empty if there is no such namespace. */

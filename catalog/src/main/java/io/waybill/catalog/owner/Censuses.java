@@ -68,11 +68,28 @@ public final class Censuses {
         this.tables = tables;
     }
 
-    /** Whether a table is to have a census of main at all times, since its next commit would wait long for one. */
-    public boolean keepsReady(long tableId) {
-        return keepsReady(tables.apply(tableId));
+    /**
+     * When {@link #renew} next has work, if the table has no commit until then.
+     *
+     * @param isLookedAfter whether the janitor will be back anyway. Otherwise only a large table is worth a visit
+     */
+    public long nextRenewalMillis(long tableId, boolean isLookedAfter) {
+        Draft table = tables.apply(tableId);
+        return isLookedAfter || keepsReady(table) ? renewalMillis(table) : Reminders.NEVER;
     }
 
+    private static long renewalMillis(Draft table) {
+        Long head = table.headOf(SnapshotRef.MAIN_BRANCH);
+        Census census = head == null ? null : Census.find(table.lineage(), head, table.nowMillis());
+        if (head == null || !((census != null && census.snapshotId() != head) || keepsReady(table))) {
+            return Reminders.NEVER;
+        }
+        return census == null
+                ? 0
+                : census.takenMillis() + EARLIEST_RENEWAL.toMillis() + Math.floorMod(table.tableId(), SPREAD.toMillis());
+    }
+
+    /** Whether a table is to have a census of main at all times, since its next commit would wait long for one. */
     private static boolean keepsReady(Draft table) {
         return LargeTables.filesOnMain(table.lineage()) > CensusTaker.FEW_FILES
                 && table.nowMillis() - table.base().updatedAtMillis() < LONGEST_REST.toMillis();
@@ -86,11 +103,8 @@ public final class Censuses {
         if (head == null || (last != null && table.nowMillis() - last < BETWEEN_RENEWALS.toMillis())) {
             return;
         }
-        Census census = Census.find(table.lineage(), head, table.nowMillis());
-        long age = EARLIEST_RENEWAL.toMillis() + Math.floorMod(tableId, SPREAD.toMillis());
-        boolean isDue = census == null || table.nowMillis() - census.takenMillis() > age;
-        if (isDue && ((census != null && census.snapshotId() != head) || keepsReady(table))) {
-            renewedAtMillis.put(tableId, table.nowMillis());
+        if (renewalMillis(table) < table.nowMillis()) {
+renewedAtMillis.put(tableId, table.nowMillis());
             alone(tableId, () -> take(table, head));
         }
     }

@@ -1,5 +1,7 @@
 package io.waybill.catalog.owner;
 
+import java.util.Objects;
+import java.util.function.Predicate;
 import io.waybill.catalog.keys.Transaction;
 import io.waybill.catalog.names.Names;
 import io.waybill.ledger.Condition;
@@ -32,11 +34,22 @@ public record Changed(long tableId, TableIdentifier name) {
     }
 
     public static void forEach(Rows rows, Consumer<Changed> visitor) {
-        rows.scan(prefix().pack(), prefix().packEnd(), (key, name) -> {
-            long tableId = new Unpacker(ByteBuffer.wrap(key, 1, key.length - 1)).number();
-            visitor.accept(new Changed(tableId, Names.read(new Unpacker(name))));
+        forEachWhile(rows, table -> {
+            visitor.accept(table);
             return true;
         });
+    }
+
+    public static void forEachWhile(Rows rows, Predicate<Changed> visitor) {
+        rows.scan(prefix().pack(), prefix().packEnd(), (key, name) -> {
+            long tableId = new Unpacker(ByteBuffer.wrap(key, 1, key.length - 1)).number();
+            return visitor.test(new Changed(tableId, Names.read(new Unpacker(name))));
+        });
+    }
+
+    /** Whether the table still has the name. The answer becomes a condition of the transaction. */
+    public boolean hasItsName(Transaction transaction) {
+        return Objects.equals(Names.tableId(transaction.get(Names.key(name))), tableId);
     }
 
     public void record(Transaction transaction) {

@@ -1,5 +1,9 @@
 package io.waybill.catalog.upkeep;
 
+import com.google.common.math.LongMath;
+import java.util.function.Consumer;
+import io.waybill.ledger.Command;
+import io.waybill.catalog.owner.Reminders;
 import com.google.common.util.concurrent.RateLimiter;
 import io.waybill.catalog.keys.Transaction;
 import io.waybill.catalog.names.Inherited;
@@ -53,7 +57,10 @@ public final class Collector {
     /** After this a table gets no further look until the others have had theirs. */
     private static final Duration TIME_PER_TABLE = Duration.ofMinutes(1);
 
-    private static final Duration NOTABLE_DELAY = Duration.ofHours(1);
+    /** A later backup shortens an earlier one's hold, but with this much notice. */
+private static final Duration PAUSE_UNDER_HOLD = Duration.ofHours(1);
+
+private static final Duration NOTABLE_DELAY = Duration.ofHours(1);
     private static final Logger LOG = LoggerFactory.getLogger(Collector.class);
 
     private final Ledger ledger;
@@ -63,7 +70,7 @@ public final class Collector {
     /** By table, the ledger's time before which it needs no visit. */
     private final Map<Long, Long> resting = new ConcurrentHashMap<>();
     /** By table that has due snapshots, the time by which their files should be gone. */
-    private final Map<Long, Long> deadlines = new ConcurrentHashMap<>();
+    private final Map<Changed, Long> deadlines = new ConcurrentHashMap<>();
 
     private final RateLimiter warnings = RateLimiter.create(1.0 / 60);
     private volatile long nextEnrolmentMillis;
@@ -98,46 +105,87 @@ public final class Collector {
         return now - deadlines.values().stream().reduce(now, Math::min);
     }
 
-    /** The tables to visit: those with the collector's rows and, every few minutes, those that have become managed. */
-    List<Changed> tables(Predicate<TableIdentifier> owns) {
-        List<Changed> tables = new ArrayList<>();
-        Namespaces.forEach(
-                ledger.rows(),
-                namespace ->
-                        Names.forEachTable(ledger.rows(), namespace, (name, id) -> tables.add(new Changed(id, name))));
-        tables.removeIf(table -> !owns.test(table.name()));
-        deadlines.keySet().retainAll(tables.stream().map(Changed::tableId).collect(Collectors.toSet()));
+    /** The tables to visit: those that are due, the changed ones with the collector's rows and, every few minutes, those that have become managed. */
+    List<Reminders.Due> tables(Predicate<TableIdentifier> owns) {
+        deadlines.keySet().removeIf(table -> !owns.test(table.name()) || !table.hasItsName(new Transaction(ledger.rows())));
         resting.values().removeIf(until -> until <= ledger.now());
         boolean enrols = ledger.now() >= nextEnrolmentMillis;
         if (enrols) {
             nextEnrolmentMillis = ledger.now() + LONGEST_PAUSE.toMillis();
         }
-        return tables.stream()
-                .filter(table -> !resting.containsKey(table.tableId()))
-                .filter(table -> ledger.rows().get(Uncollected.flagKey(table.tableId())) != null
+        return Reminders.COLLECTION.due(ledger.rows(), ledger.now(), owns).stream()
+                .filter(due -> !resting.containsKey(due.table().tableId()))
+                .filter(due -> !due.keys().isEmpty()
+                        || hasRows(due.table())
                         || (enrols
-                                && Managed.in(table.name().namespace(), ledger.rows())
-                                        .hasGrace(table.tableId())))
+                                && Managed.in(due.table().name().namespace(), ledger.rows())
+                                        .hasGrace(due.table().tableId())))
                 .toList();
     }
 
-    /** A node that loses the table meanwhile stops, since the next owner reads the same files. */
-    void collect(Changed named, Predicate<TableIdentifier> owns) {
+    private boolean hasRows(Changed table) {
+        return ledger.rows().get(Uncollected.flagKey(table.tableId())) != null;
+    }
+
+    /**
+     * A node that loses the table meanwhile stops, since the next owner reads the same files.
+     *
+     * @param finished gets the command that puts its reminder off, if it needs no visit for a while
+     */
+    void collect(Reminders.Due due, Predicate<TableIdentifier> owns, Consumer<Command> finished) {
+        Changed named = due.table();
         Transaction basis = new Transaction(ledger.rows());
         TableState table = current(named, basis);
         Subject subject = table == null ? null : subjectOf(named, table, basis);
+        if (table != null) {
+            basis.require(table.head().isCurrent(table.id()));
+        }
+        long next = Reminders.NEVER;
         if (subject != null) {
             try {
                 visit(subject, storage.readingWhile(() -> owns.test(named.name())));
             } catch (CancellationException _) {
-                deadlines.remove(named.tableId());
+                deadlines.remove(named);
+                return;
             }
-        } else if (table != null) {
-            deadlines.remove(table.id());
-            basis.require(table.head().isCurrent(table.id()));
-            basis.edit(List.of(Uncollected.abandon(table.id())));
-            Parallel.await(ledger.propose(basis.command(null)));
+            next = due.keys().isEmpty() ? 0 : nextVisit(subject);
+        } else {
+            deadlines.remove(named);
+            if (table != null && hasRows(named)) {
+                basis.edit(List.of(Uncollected.abandon(table.id())));
+            }
         }
+        if (next > ledger.now()) {
+            due.dismiss(basis);
+            Reminders.COLLECTION.add(basis, named, next);
+            finished.accept(basis.command(null));
+        }
+    }
+
+    /** The earliest time at which a visit could find more to do, unless the table or its settings change. */
+    private long nextVisit(Subject subject) {
+        Enrolment enrolment = subject.rows.enrolment();
+        long next = enrolment == null ? 0 : LongMath.saturatedAdd(enrolment.listedMillis(), orphanAge(subject));
+        List<Sighting> due = due(subject);
+        if (!due.isEmpty()) {
+            next = wantsLook(subject, due) ? 0 : Math.min(next, deadlineOf(subject, due.getFirst()));
+        }
+        long before = dueBefore(subject);
+        for (Sighting sighting : subject.rows.sightings()) {
+            if (sighting.atMillis() >= before) {
+                long unheld = sighting.atMillis() + subject.grace.millis() + ledger.restorableMillis();
+                next = Math.min(next, unheld > ledger.now() ? unheld : whenHoldsMayEnd(sighting.atMillis() - before));
+            }
+        }
+        return next;
+    }
+
+    private long whenHoldsMayEnd(long atMostMillis) {
+        long now = ledger.now();
+        return BackupHolds.all(ledger.rows()).stream()
+                .mapToLong(BackupHolds.Hold::untilMillis)
+                .filter(until -> until >= now)
+                .reduce(now + Math.min(atMostMillis, PAUSE_UNDER_HOLD.toMillis()), Math::min);
     }
 
     private void visit(Subject subject, PacedStorage whileOwned) {
@@ -159,8 +207,7 @@ public final class Collector {
                 return;
             }
         } else {
-            long pause = Math.min(subject.grace.millis() / VISITS_PER_GRACE, LONGEST_PAUSE.toMillis());
-            resting.put(subject.table.id(), ledger.now() + pause);
+            long pause = Math.min(subject.grace.millis() / VISITS_PER_GRACE, LONGEST_PAUSE.toMillis()); resting.put(subject.table.id(), ledger.now() + pause);
         }
         Enrolment enrolment = subject.rows.enrolment();
         if (enrolment != null && enrolment.listedMillis() < ledger.now() - orphanAge(subject) && deleter.prepare()) {
@@ -170,7 +217,7 @@ public final class Collector {
 
     private List<Sighting> noteDue(Subject subject) {
         List<Sighting> due = due(subject);
-        deadlines.compute(subject.table.id(), (_, _) -> due.isEmpty() ? null : deadlineOf(subject, due.getFirst()));
+        deadlines.compute(subject.named, (_, _) -> due.isEmpty() ? null : deadlineOf(subject, due.getFirst()));
         return due;
     }
 
@@ -282,7 +329,7 @@ public final class Collector {
     /** Null if it has lost the name. A dropped table stays as it is. */
     private @Nullable TableState current(Changed named, Transaction basis) {
         Parallel.await(ledger.sync());
-        return Objects.equals(Names.tableId(basis.get(Names.key(named.name()))), named.tableId())
+        return named.hasItsName(basis)
                 ? pipeline.committed(named.tableId())
                 : null;
     }

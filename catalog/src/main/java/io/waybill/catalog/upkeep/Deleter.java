@@ -1,5 +1,6 @@
 package io.waybill.catalog.upkeep;
 
+import io.waybill.catalog.owner.Reminders;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.waybill.catalog.keys.Transaction;
@@ -125,7 +126,7 @@ final class Deleter {
     void narrowEntries() {
         if (ledger.now() >= nextNarrowingMillis) {
             nextNarrowingMillis = ledger.now() + NARROWING_PAUSE.toMillis();
-            Uuids.allTables(ledger.rows()).forEach(tableId -> Footprints.narrow(tableId, ledger, warehouse));
+            Reminders.WIDE.standing(ledger.rows()).forEach(table -> Footprints.narrow(table.tableId(), ledger, warehouse));
         }
     }
 
@@ -193,6 +194,7 @@ final class Deleter {
         transaction.delete(Uuids.key(table.definition().metadata().uuid(), tableId));
         transaction.delete(dropped.key());
         transaction.delete(Changed.key(tableId));
+Planner.STANDING.forEach(kind -> kind.remove(transaction, tableId, _ -> true));
         transaction.delete(CheckRow.key(tableId));
         transaction.edit(Footprint.removal(ledger.rows(), tableId));
         transaction.edit(List.of(new Edit.DeleteRange(

@@ -1,5 +1,6 @@
 package io.waybill.catalog.upkeep;
 
+import io.waybill.catalog.owner.Reminders;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.waybill.catalog.keys.Transaction;
@@ -53,45 +54,26 @@ public final class Expirer {
         return waiting.estimatedSize();
     }
 
-    /** Visits the tables that a namespace or the catalog tells to expire, which need no commit to become due. */
-    void forEachInheritor(Consumer<Changed> visitor) {
-        Namespaces.forEach(ledger.rows(), namespace -> {
-            if (Managed.in(namespace, ledger.rows()).passesOnRetention()) {
-                Names.forEachTable(ledger.rows(), namespace, (name, id) -> visitor.accept(new Changed(id, name)));
-            }
-        });
-    }
-
     /**
-     * Expires what is due, and returns whether more may become so with time alone.
+     * Expires what is due, and returns the earliest time at which more may become so without a change.
      *
      * @param basis gets the name and the inherited settings as conditions, on which both the expiry and the answer rest
      */
-    public boolean expire(Changed changed, Transaction basis) {
+    public long expire(Changed changed, Transaction basis) {
         long tableId = changed.tableId();
         // A dropped table stays as it is, in case it is brought back or registered elsewhere.
-        if (!Objects.equals(Names.tableId(basis.get(Names.key(changed.name()))), tableId)) {
-            return false;
+        if (!changed.hasItsName(basis)) { return Reminders.NEVER;
         }
         Managed managed =
                 new Managed(ledger.rows(), Inherited.fixed(basis, changed.name().namespace()));
         TableState table = pipeline.committed(tableId);
-        if (table == null || table.list(ListKind.SNAPSHOTS).size() <= 1) {
-            return false;
-        }
-        if (managed.retention(table.definition()) == null) {
-            // Nothing else would bring such a table back once its pause has ended.
-            return Managed.asksForRetention(table.definition());
-        }
+        if (table == null || table.list(ListKind.SNAPSHOTS).size() <= 1 || managed.retention(table.definition()) == null) { return Reminders.NEVER; }
         if (managed.retentionWaits(pipeline.preview(tableId))) {
             if (waiting.asMap().put(tableId, changed) == null) {
                 LOG.warn(
                         "The retention of {} waits, since an expiry would stop a stock Flink sink's upserts on format 3. Give the job Waybill's client, and set waybill.expire.enabled=true",
                         MetadataJson.quote(changed.name().toString()));
-            }
-            return true;
-        }
-        waiting.invalidate(tableId);
+            } return 0; } waiting.invalidate(tableId);
         // A sink may begin to upsert during a search, so each batch asks again.
         Function<Draft, @Nullable Retention> retention =
                 draft -> managed.retentionWaits(draft) ? null : managed.retention(draft.definition());
@@ -101,8 +83,7 @@ public final class Expirer {
             TableState committed = Objects.requireNonNullElse(pipeline.committed(tableId), table);
             expiry = new Expiry(
                     pipeline.preview(tableId), committed, ledger.rows(), retention, managed::grace, managed::allowsGc);
-        } while (expiry.isDue() && carryOut(expiry, changed, basis, deadline) && expiry.hasMore());
-        return true;
+        } while (expiry.isDue() && carryOut(expiry, changed, basis, deadline) && expiry.hasMore()); return expiry.restsUntilMillis();
     }
 
     /** Returns whether all of its batches landed with time to spare. */

@@ -1,5 +1,11 @@
 package io.waybill.catalog.upkeep;
 
+import static java.util.Objects.requireNonNullElse;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.function.BiConsumer;
+import io.waybill.ledger.Condition;
+import io.waybill.catalog.owner.Reminders;
 import static java.util.stream.Collectors.groupingBy;
 
 import com.google.common.collect.Iterables;
@@ -75,7 +81,8 @@ public final class Janitor {
     private final Pipeline pipeline;
     private final Warehouse warehouse;
     private final Deleter deleter;
-    private final Expirer expirer;
+    private final Planner planner;
+private final Expirer expirer;
     private final Collector collector;
     private final TableChecks checks;
     private final Platform platform;
@@ -84,7 +91,7 @@ public final class Janitor {
     private final Room looks;
     private final ErasureReport erasures;
     private volatile long nextGarbageMillis;
-    private volatile boolean hasEnteredViews;
+    
 
     public Janitor(
             Ledger ledger,
@@ -98,7 +105,8 @@ public final class Janitor {
         this.pipeline = pipeline;
         this.warehouse = warehouse;
         this.expirer = new Expirer(ledger, pipeline);
-        this.checks = checks;
+        this.planner = new Planner(ledger, platform, settings.warehouses());
+this.checks = checks;
         this.looks = new Room(warehouse.caches(), "looks", LOOKS_AT_ONCE);
         this.storage = new PacedStorage(
                 warehouse, new RequestBudget(platform, settings.collectorRequests())::spend, settings.hidesRetries());
@@ -138,16 +146,15 @@ public final class Janitor {
         if (chore == Chore.UPKEEP ? ledger.isDrill() : !ledger.mayDeleteFiles()) {
             return;
         }
-        switch (chore) {
-            case UPKEEP -> {
-                attempt(this::enterViews);
-                tendTables(owns);
-            }
+        if (chore != Chore.DROPS) {
+            attempt(() -> planner.review(owns));
+        }
+        switch (chore) { case UPKEEP -> tendTables(owns);
             case DROPS -> attempt(() -> eraseDropped(owns));
             case GARBAGE -> attempt(() -> collectGarbage(owns));
             case CHECKS -> checkTables(owns);
             case COLLECTION ->
-                drain(collector.tables(owns), LOOKS_AT_ONCE, owns, table -> attempt(() -> collect(table, owns)));
+                drain(collector.tables(owns), LOOKS_AT_ONCE, owns, (due, finished) -> collect(due, owns, finished));
         }
     }
 
@@ -156,49 +163,53 @@ public final class Janitor {
      * searches that requests wait for.
      */
     private void checkTables(Predicate<TableIdentifier> owns) {
-        drain(checks.unchecked(), SEARCHES_AT_ONCE, owns, checks::checkInBackground);
+        drain(checks.unchecked(owns), SEARCHES_AT_ONCE, owns, checks::checkInBackground);
     }
 
-    private void collect(Changed table, Predicate<TableIdentifier> owns) {
+    private void collect(Reminders.Due due, Predicate<TableIdentifier> owns, Consumer<Command> finished) {
         looks.take(1);
         try {
-            collector.collect(table, owns);
+            collector.collect(due, owns, finished);
         } finally {
             looks.giveBack(1);
         }
     }
 
-    /** Works on a few tables at once, so that a slow one holds up no other. */
-    private void drain(List<Changed> all, int atOnce, Predicate<TableIdentifier> owns, Consumer<Changed> job) {
-        Queue<Changed> tables = new ConcurrentLinkedQueue<>(all);
+    /**
+     * Works on a few tables at once, so that a slow one holds up no other. The small commands with which the jobs end go
+     * together, since each costs every node a sync.
+     */
+    private void drain(List<Reminders.Due> all, int atOnce, Predicate<TableIdentifier> owns, BiConsumer<Reminders.Due, Consumer<Command>> job) {
+        Queue<Reminders.Due> tables = new ConcurrentLinkedQueue<>(all);
+        BlockingQueue<Command> finished = new LinkedBlockingQueue<>();
         warehouse.parallel().forEach(Collections.nCopies(Math.min(tables.size(), atOnce), tables), rest -> {
-            for (Changed table; (table = rest.poll()) != null; ) {
-                if (owns.test(table.name())) {
+            for (Reminders.Due next; (next = rest.poll()) != null; ) {
+                Reminders.Due due = next;
+                if (owns.test(due.table().name())) {
                     platform.giveWay();
-                    job.accept(table);
+                    attempt(() -> job.accept(due, finished::add));
+                    propose(finished, TABLES_PER_COMMAND);
                 }
             }
         });
+        while (!finished.isEmpty()) {
+            propose(finished, 1);
+        }
     }
 
-    /** Once at each start, so that the last node of a rolling upgrade finds all that the earlier release has written. */
-    private void enterViews() {
-        if (!hasEnteredViews) {
-            Views.enterDirectories(ledger);
-            hasEnteredViews = true;
+    private void propose(BlockingQueue<Command> finished, int atLeast) {
+        List<Command> some = new ArrayList<>();
+        synchronized (finished) {
+            if (finished.size() >= atLeast) {
+                finished.drainTo(some, TABLES_PER_COMMAND);
+            }
         }
+        attempt(() -> IndependentCommands.propose(ledger, some));
     }
 
     private void tendTables(Predicate<TableIdentifier> owns) {
-        Map<Long, Changed> tables = new TreeMap<>();
-        Changed.forEach(ledger.rows(), table -> tables.put(table.tableId(), table));
-        expirer.forEachInheritor(table -> tables.put(table.tableId(), table));
-        tables.values().removeIf(table -> !owns.test(table.name()));
-        for (List<Changed> some : Iterables.partition(tables.values(), TABLES_PER_COMMAND)) {
-            Queue<Command> finished = new ConcurrentLinkedQueue<>();
-            run(some, table -> tend(table, finished::add));
-            attempt(() -> IndependentCommands.propose(ledger, List.copyOf(finished)));
-        }
+        drain(Reminders.UPKEEP.due(ledger.rows(), ledger.now(), owns), TABLES_AT_ONCE, owns, this::tend);
+
         long longAgo =
                 ledger.now() - Dropped.RETENTION.toMillis() - Standstills.millisWithin(ledger, Dropped.RETENTION);
         List<Edit> forgotten = FormerName.all(ledger.rows()).stream()
@@ -292,27 +303,65 @@ public final class Janitor {
         }
     }
 
-    /** @param finished gets the command that takes the table off the list of changed ones, if it needs no other look */
-    private void tend(Changed changed, Consumer<Command> finished) {
-        long tableId = changed.tableId();
+    /** @param finished gets the command that takes the table off the list of changed ones, or else whatever is to be noted of it */
+    private void tend(Reminders.Due due, Consumer<Command> finished) {
+        Changed changed = due.table();
         Transaction basis = new Transaction(ledger.rows());
-        boolean isDueAgain =
-                expirer.expire(changed, basis) || pipeline.censuses().keepsReady(tableId);
-        TableState table = pipeline.committed(tableId);
-        if (table != null && table.head().filedAtMillis() < ledger.now() - MAX_UNFILED.toMillis()) {
-            table = pipeline.filed(tableId);
-        }
-        // It is null if another job has erased it meanwhile.
-        if (table != null
-                && table.head().file() != null
-                && !isDueAgain
-                && !Changed.isRecent(table.head(), ledger.now())
-                && Changed.of(ledger.rows(), tableId) != null) {
-            basis.require(table.head().isCurrent(tableId));
-            basis.require(changed.isStored()); // A rename makes no version, but asks for another look.
-            basis.delete(Changed.key(tableId));
+        boolean hasName = changed.hasItsName(basis);
+        // A rename makes no version, but asks for another look.
+        basis.require(due.hasChanged() ? changed.isStored() : new Condition.Absent(Changed.key(changed.tableId())));
+        due.dismiss(basis);
+        if (!hasName && !due.hasChanged()) {
             finished.accept(basis.command(null));
+            return;
         }
+        boolean isDone = false;
+        try {
+            isDone = finish(changed, hasName, basis);
+        } finally {
+            // The other chores must hear of what was done to it, and the metrics of a table that the janitor fails on.
+            if (!isDone && !due.hasChanged()) {
+                changed.record(basis);
+            } else if (!isDone && hasName) {
+                planner.noteHealth(changed, basis);
+            }
+            Command command = basis.command(null);
+            if (!command.edits().isEmpty()) {
+                finished.accept(command);
+            }
+        }
+        renewCensus(changed.tableId());
+    }
+
+    /** Does what is due. If nothing more will be for a while, it returns true, and has added the edits that let the table rest. */
+    private boolean finish(Changed changed, boolean hasName, Transaction basis) {
+        long tableId = changed.tableId();
+        TableState seen = pipeline.committed(tableId);
+        if (seen == null) {
+            return false; // Another job has erased it meanwhile.
+        }
+        long nextExpiry = expirer.expire(changed, basis);
+long next = Math.min(nextExpiry, pipeline.censuses().nextRenewalMillis(tableId, nextExpiry != Reminders.NEVER));
+        TableState table = requireNonNullElse(pipeline.committed(tableId), seen);
+        if (table.head().filedAtMillis() < ledger.now() - MAX_UNFILED.toMillis()) {
+            table = requireNonNullElse(pipeline.filed(tableId), table);
+        }
+        if (table.head().file() == null
+                || !table.head().isSameVersion(seen.head())
+                || next <= ledger.now()
+                || Changed.isRecent(table.head(), ledger.now())) {
+            return false;
+        }
+        if (hasName) {
+            planner.handOver(changed, basis);
+            Reminders.UPKEEP.add(basis, changed, next);
+        }
+        basis.require(table.head().isCurrent(tableId));
+        basis.delete(Changed.key(tableId));
+        return true;
+    }
+
+    private void renewCensus(long tableId) {
         try {
             pipeline.censuses().renew(tableId);
         } catch (UnavailableException e) {

@@ -1,5 +1,10 @@
 package io.waybill.catalog.upkeep;
 
+import java.util.function.Predicate;
+import java.util.function.Consumer;
+import io.waybill.ledger.Command;
+import io.waybill.catalog.names.Review;
+import io.waybill.catalog.owner.Reminders;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.waybill.catalog.Waits;
@@ -193,26 +198,32 @@ public final class TableChecks {
         return () -> waits.platform().nanoTime() - deadline > 0;
     }
 
-    List<Changed> unchecked() {
-        List<Changed> tables = new ArrayList<>();
-        if (CheckRow.mayAnyBeUnchecked(ledger)) {
-            Namespaces.forEach(
-                    ledger.rows(),
-                    namespace -> Names.forEachTable(ledger.rows(), namespace, (name, id) -> {
-                        if (!CheckRow.isChecked(ledger, id)) {
-                            tables.add(new Changed(id, name));
-                        }
-                    }));
-        }
-        return tables;
+    /** Those of this node's tables that may be unchecked. */
+    List<Reminders.Due> unchecked(Predicate<TableIdentifier> owns) {
+        return Reminders.CHECKS.due(ledger.rows(), ledger.now(), owns).stream()
+                .filter(due -> !due.keys().isEmpty() || !CheckRow.isChecked(ledger, due.table().tableId()))
+                .toList();
     }
 
-    /** Whatever stops one table's search must not stop those of the others. */
-    void checkInBackground(Changed table) {
+    /**
+     * Whatever stops one table's search must not stop those of the others.
+     *
+     * @param finished gets the command that dismisses its reminders, if they are of no more use
+     */
+    void checkInBackground(Reminders.Due due, Consumer<Command> finished) {
+        Changed table = due.table();
         try {
-            var _ = Parallel.await(search(table.name(), table.tableId()));
+            if (table.hasItsName(new Transaction(ledger.rows())) && !CheckRow.isChecked(ledger, table.tableId())) {
+                var _ = Parallel.await(search(table.name(), table.tableId()));
+            }
         } catch (RuntimeException e) {
             LOG.warn("A search failed and will be tried again: {}", MetadataJson.quote(e.toString()));
+        }
+        Transaction basis = new Transaction(ledger.rows());
+        var _ = basis.get(Review.OF_ALL);
+        if (!due.keys().isEmpty() && (!table.hasItsName(basis) || CheckRow.isChecked(ledger, basis.get(CheckRow.key(table.tableId()))))) {
+            due.dismiss(basis);
+            finished.accept(basis.command(null));
         }
     }
 

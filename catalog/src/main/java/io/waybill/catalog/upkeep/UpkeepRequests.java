@@ -1,5 +1,7 @@
 package io.waybill.catalog.upkeep;
 
+import io.waybill.catalog.owner.Changed;
+import io.waybill.catalog.owner.Reminders;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -241,8 +243,11 @@ public final class UpkeepRequests {
                 throw Names.noSuchTable(name);
             }
             byte[] key = UpkeepRow.key(table.id);
-            transaction.put(
-                    key, edit.apply(UpkeepRow.parse(transaction.get(key))).pack());
+            UpkeepRow row = edit.apply(UpkeepRow.parse(transaction.get(key)));
+            transaction.put(key, row.pack());
+            if (row.isErasing()) {
+                Reminders.UNHEALTHY.add(transaction, new Changed(table.id, name), 0);
+            }
             if (Parallel.await(ledger.propose(transaction.command(null))) instanceof Verdict.Applied) {
                 return;
             }

@@ -76,14 +76,9 @@ public final class HealthApi {
         }
         Page page = new Page(call);
         String name = call.query().get("name");
-        Supplier<Predicate<TableIdentifier>> wanted = () -> readableBy(call);
         HealthScan scan = scans.apply(call.warehouse());
-        Predicate<TableIdentifier> named = table ->
-                name == null || (table.name().equals(name) && table.namespace().equals(page.namespace));
-        Matches found =
-                inTurn(() -> scan.search(page.namespace, text, () -> named.and(wanted.get()), page.offset, page.limit));
-
-        ObjectNode body = JsonUtil.mapper().createObjectNode().put("matches", found.total());
+Matches found = inTurn(() -> scan.search(page.namespace, name, text, () -> readableBy(call), page.offset, page.limit));
+ObjectNode body = JsonUtil.mapper().createObjectNode().put("matches", found.total());
         ArrayNode rows = body.putArray("tables");
         found.page().forEach(table -> render(table, rows.addObject()));
         return Reply.json(body);
@@ -92,11 +87,18 @@ public final class HealthApi {
     private Reply ranking(Call call) {
         Page page = new Page(call);
         Predicate<TableHealth> wanted = wanted(call);
-        Ranking ranking = rank(page.namespace, call);
-
-        ObjectNode body = JsonUtil.mapper()
-                .createObjectNode()
-                .put("tables", ranking.tables().size());
+        HealthScan scan = scans.apply(call.warehouse());
+        String upkeep = call.query().getOrDefault("upkeep", "");
+        ObjectNode body = JsonUtil.mapper().createObjectNode();
+        Predicate<TableIdentifier> readable = readableBy(call);
+        // Grants are looked at again, so that nothing is shown that came after a revocation.
+        Ranking ranking = inTurn(() -> {
+            // Upkeep asks every few seconds, and must not have all names read for that.
+            if (upkeep.isEmpty()) {
+                body.put("tables", scan.count(page.namespace, () -> readableBy(call)));
+            }
+            return upkeep.equals("all") ? scan.rankKeptUp(page.namespace, readable) : scan.rank(page.namespace, readable);
+        }).only(readableBy(call));
         ObjectNode counts = body.putObject("findings");
         FINDINGS.forEach((label, finding) -> counts.put(label, ranking.count(finding)));
         ArrayNode rows = body.putArray("ranking");
@@ -106,13 +108,6 @@ public final class HealthApi {
                 .limit(page.limit)
                 .forEach(table -> render(table, rows.addObject()));
         return Reply.json(body);
-    }
-
-    private Ranking rank(Namespace namespace, Call call) {
-        HealthScan scan = scans.apply(call.warehouse());
-        Predicate<TableIdentifier> readable = readableBy(call);
-        // Grants are looked at again, so that nothing is shown that came after a revocation.
-        return inTurn(() -> scan.rank(namespace, readable)).only(readableBy(call));
     }
 
     private Predicate<TableIdentifier> readableBy(Call call) {

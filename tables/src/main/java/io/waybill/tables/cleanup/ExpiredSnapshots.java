@@ -1,5 +1,6 @@
 package io.waybill.tables.cleanup;
 
+import com.google.common.math.LongMath;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
@@ -33,6 +34,7 @@ public final class ExpiredSnapshots {
     private final Map<Long, Ancestors> ancestors = new HashMap<>();
     private final List<Found> found = new ArrayList<>();
     private long nextOrdinal;
+private long sameUntilMillis = Long.MAX_VALUE;
 
     /** All that is kept of a snapshot, whose summary may be large. */
     public record Found(long id, String manifestList) {}
@@ -52,6 +54,11 @@ public final class ExpiredSnapshots {
     /** Oldest first. */
     public List<Found> all() {
         return List.copyOf(found);
+    }
+
+    /** Until when a search of this version would find the same, since nothing that it took for young has aged. */
+    public long sameUntilMillis() {
+        return sameUntilMillis;
     }
 
     /** Those among some of them that may still go in a later version, or null if that takes a new search. */
@@ -163,13 +170,20 @@ public final class ExpiredSnapshots {
      */
     private boolean isOlder(SnapshotInfo snapshot, Entry entry, Lineage.Landed landed, long ageMillis) {
         long cutoff = draft.nowMillis() - ageMillis;
-        return snapshot.timestampMillis() < cutoff
-                || draft.list(ListKind.SNAPSHOT_LOG)
+        long millis = snapshot.timestampMillis();
+        if (millis >= cutoff) {
+            millis = draft.list(ListKind.SNAPSHOT_LOG)
                         .streamFrom(entry.ordinal())
                         .takeWhile(entry::isOfSameVersion)
                         .reduce((earlier, later) -> earlier.snapshotId() == snapshot.id() ? earlier : later)
-                        .filter(logged -> logged.number("timestamp-ms") < cutoff
+                        .filter(logged -> logged.number("timestamp-ms") < snapshot.timestampMillis()
                                 && draft.lineage().isAncestor(landed, logged.snapshotId()))
-                        .isPresent();
+                        .map(logged -> logged.number("timestamp-ms"))
+                        .orElse(millis);
+        }
+        if (millis >= cutoff) {
+            sameUntilMillis = Math.min(sameUntilMillis, LongMath.saturatedAdd(millis, ageMillis));
+        }
+        return millis < cutoff;
     }
 }

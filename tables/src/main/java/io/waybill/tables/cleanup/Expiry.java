@@ -59,6 +59,7 @@ public final class Expiry implements Change {
     private final Predicate<Definition> allowsGc;
     private final @Nullable ExpiredSnapshots due;
     private final boolean hasLapsedTags;
+private final boolean hasLapsingHolds;
     private final List<Found> found;
     private final Iterator<List<Found>> batches;
     private final @Nullable Mentions mentions;
@@ -88,6 +89,8 @@ public final class Expiry implements Change {
         this.batches = Lists.partition(found, SNAPSHOTS_PER_BATCH).iterator();
         this.mentions = found.isEmpty() ? null : Mentions.of(idsOf(found), committed, preview.lineage());
         this.hasLapsedTags = !DroppedBranches.lapsedTags(preview).isEmpty();
+        this.hasLapsingHolds = DroppedBranches.hasKeepingTag(preview)
+                || checkpoints.stream().anyMatch(it -> !it.isSparks() && !it.isKafkas() && it.atMillis() > preview.nowMillis() - STREAM_RETENTION.toMillis());
     }
 
     /** Notes the catalog's manifests that a new snapshot no longer lists. They go when the snapshots before it have gone. */
@@ -109,6 +112,11 @@ public final class Expiry implements Change {
     /** Whether it would remove anything. */
     public boolean isDue() {
         return due != null && (!found.isEmpty() || hasLapsedTags);
+    }
+
+    /** Until when no other would remove anything from the same version, or 0 if that is not known. */
+    public long restsUntilMillis() {
+        return due == null || isDue() || hasLapsingHolds ? 0 : due.sameUntilMillis();
     }
 
     /** Whether it should be applied again, once its last batch has landed. */

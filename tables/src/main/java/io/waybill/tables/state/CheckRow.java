@@ -66,20 +66,6 @@ public final class CheckRow {
         return row != null && Longs.fromByteArray(row) == ABOUT_HISTORY;
     }
 
-    /** False if every table is known to be checked. */
-    public static boolean mayAnyBeUnchecked(Ledger ledger) {
-        return Gap.doubtOf(ledger) != 0 || anyIsNegative(ledger.rows());
-    }
-
-    private static boolean anyIsNegative(Rows rows) {
-        AtomicBoolean found = new AtomicBoolean();
-        rows.scan(prefix().pack(), prefix().packEnd(), (_, row) -> {
-            found.set(Longs.fromByteArray(row) < 0);
-            return !found.get();
-        });
-        return found.get();
-    }
-
     private static Packer prefix() {
         return KeyTag.CHECKED.key();
     }

@@ -1,5 +1,6 @@
 package io.waybill.tables.state;
 
+import io.waybill.tables.files.Territory;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -207,6 +208,15 @@ public final class Footprint {
         public byte[] shallow() {
             return Footprint.row(tableId, true);
         }
+    }
+
+    /** Whether it has an entry that is wide, or will be if another table comes to lie below it. */
+    public static boolean mayBeWide(Rows rows, long tableId, Definition.Placement table) {
+        Territory own = table.territory();
+        return directories(rows, tableId).stream()
+                .filter(directory -> !own.contains(directory + "/"))
+                .map(directory -> rows.get(key(tableId, directory, Use.WRITTEN)))
+                .anyMatch(row -> row != null && !isShallow(row));
     }
 
     public static List<Wide> wideEntries(Rows rows, long tableId) {

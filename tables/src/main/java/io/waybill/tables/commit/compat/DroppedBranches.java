@@ -84,6 +84,11 @@ public final class DroppedBranches {
         return ref.isTag() && name.equals(TAG_PREFIX + ref.snapshotId());
     }
 
+    /** Whether it has a tag that may lapse. */
+    public static boolean hasKeepingTag(Draft draft) {
+        return draft.refs().entrySet().stream().anyMatch(it -> isKeepingTag(it.getKey(), it.getValue()));
+    }
+
     /** The tags that have kept a head for long enough. */
     public static List<String> lapsedTags(Draft draft) {
         return draft.refs().entrySet().stream()
