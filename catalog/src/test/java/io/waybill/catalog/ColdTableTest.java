@@ -5,18 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.waybill.ledger.ForwardingLedger;
 import io.waybill.ledger.Rows;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.iceberg.GenericStatisticsFile;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.Transaction;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -84,15 +84,44 @@ class ColdTableTest {
 
     @Test
     void standingByReadsNoTableThatWouldGoElsewhereOrHasNoRoom() {
-        catalog.create("u", Map.of());
+        List.of("u", "v", "w").forEach(name -> {
+            catalog.create(name, Map.of());
+            LongStream.range(0, 8).forEach(_ -> catalog.append(name));
+        });
         WatchedNode small = new WatchedNode(catalog, new Settings(List.of(catalog.warehouse), true, 8 << 10, 1000));
 
         small.node.standBy(_ -> false);
         assertThat(small.readings).hasValue(0);
 
-        List.of("v", "w").forEach(name -> catalog.create(name, Map.of()));
         small.node.standBy(table -> !table.name().equals("t"));
-        assertThat(small.readings).hasValue(1);
+        assertThat(small.readings).as("one table, and its three lists").hasValue(4);
+    }
+
+    @Test
+    void standingByReadsNoShortTable() {
+        catalog.create("u", Map.of());
+        catalog.append("u");
+        WatchedNode standby = new WatchedNode(catalog);
+
+        standby.node.standBy(table -> table.name().equals("u"));
+
+        assertThat(standby.readings).hasValue(0);
+    }
+
+    @Test
+    void aCrawlOfOtherTablesLeavesABusyOneInMemory() {
+        IntStream.range(0, 300).forEach(n -> catalog.create("u" + n, Map.of()));
+        WatchedNode owner = new WatchedNode(catalog, new Settings(List.of(catalog.warehouse), true, 1 << 20, 1000));
+        catalog.get(owner.node, Operation.LOAD_TABLE, "t", Map.of());
+        catalog.advance(Duration.ofSeconds(5));
+        catalog.get(owner.node, Operation.LOAD_TABLE, "t", Map.of());
+
+        IntStream.range(0, 300).forEach(n -> catalog.get(owner.node, Operation.LOAD_TABLE, "u" + n, Map.of()));
+        owner.readings.set(0);
+
+        assertThat(catalog.get(owner.node, Operation.LOAD_TABLE, "t", Map.of()).status())
+                .isEqualTo(200);
+        assertThat(owner.readings).hasValue(0);
     }
 
     @Test
@@ -203,26 +232,6 @@ class ColdTableTest {
         @Override
         public Rows rows() {
             return new CountedRows(catalog.ledger.rows(), rowsScanned);
-        }
-    }
-
-    private record CountedRows(Rows rows, AtomicInteger scanned) implements Rows {
-        @Override
-        public byte @Nullable [] get(byte[] key) {
-            return rows.get(key);
-        }
-
-        @Override
-        public void scan(byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor) {
-            rows.scan(from, to, (key, value) -> {
-                scanned.incrementAndGet();
-                return visitor.test(key, value);
-            });
-        }
-
-        @Override
-        public byte @Nullable [] note(byte[] key) {
-            return rows.note(key);
         }
     }
 }

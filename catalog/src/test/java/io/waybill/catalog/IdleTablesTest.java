@@ -1,6 +1,5 @@
 package io.waybill.catalog;
 
-import org.junit.jupiter.api.BeforeEach;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
@@ -17,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** The janitor finishes with tables that need nothing in few commands, since each costs every node a sync. */
@@ -29,7 +29,8 @@ class IdleTablesTest {
         catalog.owner.sweep(_ -> true);
     }
 
-    @Test void sixHundredNewTablesCostThreeCommandsAndNoFile() {
+    @Test
+    void sixHundredNewTablesCostThreeCommandsAndNoFile() {
         create(600);
         int writes = catalog.writes.get();
 
@@ -79,7 +80,9 @@ class IdleTablesTest {
         sweep(() -> setOnNamespace("waybill.expire.enabled", "true"));
 
         assertThat(changedTables()).hasSize(10);
-        assertThat(commands.size()).as("the one that went stale, and the namespace's review").isEqualTo(2);
+        assertThat(commands.size())
+                .as("the one that went stale, and the namespace's review")
+                .isEqualTo(2);
     }
 
     @Test

@@ -139,7 +139,8 @@ class JanitorTest {
         catalog.ledger.rows().scan(new byte[] {0}, new byte[] {-1}, (_, _) -> rows.incrementAndGet() > 0);
         assertThat(rows)
                 .as(
-                        "the namespace, the feed's position, two rows for the cluster's format, three for the index of directories and one for the last review").hasValue(8);
+                        "the namespace, the feed's position, two rows for the cluster's format, three for the index of directories and one for the last review")
+                .hasValue(8);
     }
 
     @Test

@@ -1,9 +1,8 @@
 package io.waybill.catalog;
 
-import org.apache.iceberg.util.JsonUtil;
-import com.google.common.collect.Iterables;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import io.waybill.catalog.health.HealthScan;
 import io.waybill.catalog.owner.Changed;
 import io.waybill.ledger.Command;
@@ -23,6 +22,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.util.JsonUtil;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -75,7 +75,8 @@ class RemindersTest {
 
         sweepAfter(Duration.ofHours(1));
 
-        assertThat(TestCatalog.metadata(catalog.get(catalog.owner, Operation.LOAD_TABLE, "t", Map.of())).snapshots())
+        assertThat(TestCatalog.metadata(catalog.get(catalog.owner, Operation.LOAD_TABLE, "t", Map.of()))
+                        .snapshots())
                 .hasSize(1);
     }
 
@@ -99,7 +100,8 @@ class RemindersTest {
         catalog.append("t");
         catalog.append("t");
         settle();
-        Edit all = new Edit.DeleteRange(KeyTag.REMINDER.key().pack(), KeyTag.REMINDER.key().packEnd());
+        Edit all = new Edit.DeleteRange(
+                KeyTag.REMINDER.key().pack(), KeyTag.REMINDER.key().packEnd());
         catalog.ledger.propose(new Command(null, List.of(), List.of(all))).join();
 
         sweepAfter(Duration.ofHours(1));
@@ -197,7 +199,8 @@ class RemindersTest {
     }
 
     private void setOnNamespace(Map<String, String> properties) {
-        String body = JsonUtil.mapper().valueToTree(Map.of("updates", properties)).toString();
+        String body =
+                JsonUtil.mapper().valueToTree(Map.of("updates", properties)).toString();
         assertThat(catalog.send(Operation.UPDATE_NAMESPACE, "", body).status()).isEqualTo(200);
     }
 }

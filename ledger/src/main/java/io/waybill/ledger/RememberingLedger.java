@@ -8,13 +8,22 @@ import org.jspecify.annotations.Nullable;
  * A ledger whose newest rows remember what was {@linkplain Rows#derive derived} from them. A result is used again only while
  * every family that it read has the stamp that it had before the read, so it is always what a new derivation would give.
  *
- * <p>Each result has one slot, and pushes out whatever was there. That bounds the memory, and takes no lock.
+ * <p>Each result has one slot, which bounds the memory and takes no lock. A result that is in use keeps its slot against a few
+ * others, so a crawl of all tables leaves those of the busy ones.
  */
 public final class RememberingLedger extends ForwardingLedger {
     /** A result is not kept if the keys and values that it read are longer than this together. */
     private static final int MAX_BYTES_READ = 2048;
 
+    /** One request uses a result two or three times, which must not count as being in use. */
+    private static final int USES_TO_STAY = 4;
+
+    private static final int MAX_USES = 4 * USES_TO_STAY;
+
     private final @Nullable Result[] slots;
+
+    /** By slot, how often its result was used, less what it has spent on staying. A race only loses a count. */
+    private final byte[] uses;
 
     private record Result(Derivation<?, ?> derivation, Object key, Object value, int[] families, long[] stamps) {
         boolean standsIn(Rows rows) {
@@ -31,6 +40,7 @@ public final class RememberingLedger extends ForwardingLedger {
     public RememberingLedger(Ledger real, long maxBytes) {
         super(real);
         this.slots = new Result[Math.clamp(maxBytes / (2 * MAX_BYTES_READ), 1, 1 << 20)];
+        this.uses = new byte[slots.length];
     }
 
     @Override
@@ -41,8 +51,19 @@ public final class RememberingLedger extends ForwardingLedger {
             public <K, V> V derive(Derivation<K, V> derivation, K key) {
                 int slot = Math.floorMod(31 * derivation.name().hashCode() + key.hashCode(), slots.length);
                 Result known = slots[slot];
-                if (known != null && known.derivation == derivation && known.key.equals(key) && known.standsIn(real)) {
+                boolean isOwn = known != null && known.derivation == derivation && known.key.equals(key);
+                int used = uses[slot];
+                if (isOwn && used < MAX_USES) {
+                    uses[slot] = (byte) (used + 1);
+                }
+                if (known != null && isOwn && known.standsIn(real)) {
                     return (V) known.value;
+                }
+                if (!isOwn) {
+                    uses[slot] = (byte) (used < USES_TO_STAY ? 0 : used - 1);
+                    if (used >= USES_TO_STAY) {
+                        return derivation.reader().apply(real, key);
+                    }
                 }
                 Reading reading = new Reading(real);
                 V value = derivation.reader().apply(reading, key);

@@ -73,6 +73,7 @@ final class FakeNode implements Messenger, Backend, AutoCloseable {
     volatile boolean refusesRequests;
 
     volatile boolean busy;
+    volatile boolean tablesMayBeIdle;
     private volatile boolean silent;
     volatile Function<Request, Reply> catalog;
     volatile Gate gate = new OpenGate(List.of());
@@ -102,7 +103,7 @@ final class FakeNode implements Messenger, Backend, AutoCloseable {
         router = new Router(
                 liveness,
                 request -> request.name().isEmpty() ? null : request.table(),
-                _ -> false,
+                _ -> tablesMayBeIdle,
                 new Scheduler(
                         new Jvm(Threads.nextRounds(vertx)) {
                             @Override

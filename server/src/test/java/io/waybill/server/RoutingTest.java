@@ -9,6 +9,7 @@ import io.waybill.catalog.Caller;
 import io.waybill.catalog.Operation;
 import io.waybill.catalog.Reply;
 import io.waybill.catalog.Request;
+import io.waybill.catalog.tables.TableReads;
 import io.waybill.ledger.Messenger.Kind;
 import io.waybill.ledger.UnavailableException;
 import io.waybill.protocol.Ownership;
@@ -90,6 +91,18 @@ class RoutingTest {
         assertThat(request.caller().rebase()).isFalse();
         assertThat(reply.statusCode()).isEqualTo(409);
         assertThat(reply.headers().firstValue("Waybill-Replayed")).hasValue("true");
+    }
+
+    @Test
+    void aLoadOfAnIdleTableStaysWhereItArrivesUnlessTheCatalogThereDeclines() {
+        a.tablesMayBeIdle = true;
+        assertThat(a.get(TABLE).headers().firstValue("Node")).hasValue("a");
+        assertThat(a.served.remove().flag(TableReads.IF_IDLE)).isTrue();
+        assertThat(b.served).isEmpty();
+
+        a.catalog = _ -> TableReads.FOR_OWNER;
+        assertThat(a.get(TABLE).headers().firstValue("Node")).hasValue("b");
+        assertThat(b.served.remove().flag(TableReads.IF_IDLE)).isFalse();
     }
 
     @Test

@@ -1,41 +1,38 @@
 package io.waybill.catalog.health;
 
-import java.util.stream.Stream;
-import java.util.Set;
-import java.util.LinkedHashSet;
-import java.util.HashSet;
-import java.util.HashMap;
-import java.util.Comparator;
-import java.util.Arrays;
-import io.waybill.catalog.keys.Transaction;
-import io.waybill.catalog.names.Review;
-import io.waybill.catalog.owner.Changed;
-import io.waybill.catalog.owner.Reminders;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
+import io.waybill.catalog.keys.Transaction;
 import io.waybill.catalog.names.Inherited;
 import io.waybill.catalog.names.Names;
 import io.waybill.catalog.names.Namespaces;
+import io.waybill.catalog.names.Review;
 import io.waybill.catalog.names.Uuids;
-import io.waybill.catalog.upkeep.UpkeepRow;
+import io.waybill.catalog.owner.Changed;
+import io.waybill.catalog.owner.Reminders;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Rows;
 import io.waybill.tables.files.Parallel;
 import io.waybill.tables.state.Head;
 import io.waybill.tables.state.TableCounts;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.jspecify.annotations.Nullable;
@@ -55,7 +52,8 @@ public final class HealthScan {
     /** So many are judged in about half a second. */
     private static final int MAX_UNNOTED = 10_000;
 
-    private static final Comparator<Changed> BY_NAME = Comparator.comparing((Changed table) -> table.name().namespace().levels(), Arrays::compare)
+    private static final Comparator<Changed> BY_NAME = Comparator.comparing(
+                    (Changed table) -> table.name().namespace().levels(), Arrays::compare)
             .thenComparing(table -> table.name().name());
 
     private final Ledger ledger;
@@ -65,8 +63,6 @@ public final class HealthScan {
 
     /** The counts of the tables that were lately judged, which hold for as long as its version is the same. */
     private final Map<Changed, TableCounts> known = new ConcurrentHashMap<>();
-
-    
 
     /**
      * @param workers platform threads. A scan never blocks, so on virtual ones it would keep commits from their carriers
@@ -106,7 +102,10 @@ public final class HealthScan {
     }
 
     private Ranking rank(Reminders kind, Namespace namespace, Predicate<TableIdentifier> wanted) {
-        var parts = Lists.partition(candidates(kind, name -> isIn(namespace, name.namespace()) && wanted.test(name), namespace), TABLES_PER_VIEW).stream()
+        var parts = Lists.partition(
+                        candidates(kind, name -> isIn(namespace, name.namespace()) && wanted.test(name), namespace),
+                        TABLES_PER_VIEW)
+                .stream()
                 .map(this::judge)
                 .toList();
         return Ranking.of(parts.stream().flatMap(part -> Parallel.await(part).stream()));
@@ -114,7 +113,8 @@ public final class HealthScan {
 
     /** How many of the tables in a namespace and below it are wanted. It reads only their names. */
     public int count(Namespace namespace, Supplier<Predicate<TableIdentifier>> wanted) {
-        return find(new NamePages(List.of(Review.of(namespace))), _ -> true, wanted, 0, 0).total();
+        return find(new NamePages(List.of(Review.of(namespace))), _ -> true, wanted, 0, 0)
+                .total();
     }
 
     /**
@@ -125,7 +125,12 @@ public final class HealthScan {
      * @param wanted is asked after each read, so that its grants are no older than what is shown
      */
     public Matches search(
-            Namespace namespace, @Nullable String name, String text, Supplier<Predicate<TableIdentifier>> wanted, int offset, int limit) {
+            Namespace namespace,
+            @Nullable String name,
+            String text,
+            Supplier<Predicate<TableIdentifier>> wanted,
+            int offset,
+            int limit) {
         List<String> words = Splitter.on(' ')
                 .omitEmptyStrings()
                 .splitToStream(text.toLowerCase(Locale.ROOT))
@@ -133,9 +138,13 @@ public final class HealthScan {
                 .toList();
         Parallel.await(ledger.sync());
         List<Long> byUuid = Parallel.await(read(rows -> Uuids.tables(rows, text.strip())));
-        return find(name == null ? new NamePages(List.of(Review.of(namespace))) : NamePages.only(namespace, name), table -> byUuid.contains(table.tableId())
+        return find(
+                name == null ? new NamePages(List.of(Review.of(namespace))) : NamePages.only(namespace, name),
+                table -> byUuid.contains(table.tableId())
                         || words.stream().allMatch(table.name().toString().toLowerCase(Locale.ROOT)::contains),
-                wanted, offset, limit);
+                wanted,
+                offset,
+                limit);
     }
 
     /** Ranks as {@link #rank} does for the catalog, on one thread at a time, giving way to commits. It forgets all other tables. */
@@ -150,9 +159,13 @@ public final class HealthScan {
 
     /** Goes through the names a page at a time, and keeps only the matches that it will show. */
     private Matches find(
-            NamePages pages, Predicate<Changed> matches, Supplier<Predicate<TableIdentifier>> wanted, int offset, int limit) {
+            NamePages pages,
+            Predicate<Changed> matches,
+            Supplier<Predicate<TableIdentifier>> wanted,
+            int offset,
+            int limit) {
         Parallel.await(ledger.sync());
-        
+
         List<Changed> shown = new ArrayList<>();
         int total = 0;
         while (pages.hasNext()) {
@@ -174,10 +187,18 @@ public final class HealthScan {
         boolean isReviewed = Arrays.equals(ledger.rows().get(Review.OF_ALL), Review.circumstances(ledger, warehouses));
         return Parallel.await(read(rows -> {
             Set<Changed> tables = new LinkedHashSet<>();
-            Changed.forEachWhile(rows, table -> !wanted.test(table.name()) || (tables.add(table) && tables.size() < MAX_UNNOTED));
-            NamePages pages = new NamePages(isReviewed ? Review.all(rows).stream().flatMap(review -> within(top, review)).toList() : List.of(Review.of(top)));
+            Changed.forEachWhile(
+                    rows, table -> !wanted.test(table.name()) || (tables.add(table) && tables.size() < MAX_UNNOTED));
+            NamePages pages = new NamePages(
+                    isReviewed
+                            ? Review.all(rows).stream()
+                                    .flatMap(review -> within(top, review))
+                                    .toList()
+                            : List.of(Review.of(top)));
             tables.addAll(pages.next(rows, MAX_UNNOTED, table -> wanted.test(table.name())));
-            kind.standing(rows).stream().filter(table -> wanted.test(table.name())).forEach(tables::add);
+            kind.standing(rows).stream()
+                    .filter(table -> wanted.test(table.name()))
+                    .forEach(tables::add);
             return tables.stream().sorted(BY_NAME).toList();
         }));
     }
@@ -190,13 +211,17 @@ public final class HealthScan {
     }
 
     private static boolean isIn(Namespace outer, Namespace inner) {
-        return inner.length() >= outer.length() && Arrays.equals(outer.levels(), 0, outer.length(), inner.levels(), 0, outer.length());
+        return inner.length() >= outer.length()
+                && Arrays.equals(outer.levels(), 0, outer.length(), inner.levels(), 0, outer.length());
     }
 
     private CompletableFuture<List<TableHealth>> judge(List<Changed> tables) {
         Map<Namespace, Inherited> settings = new HashMap<>();
         return read(rows -> tables.stream()
-                .map(table -> healthOf(table, settings.computeIfAbsent(table.name().namespace(), it -> Inherited.from(rows, it)), rows))
+                .map(table -> healthOf(
+                        table,
+                        settings.computeIfAbsent(table.name().namespace(), it -> Inherited.from(rows, it)),
+                        rows))
                 .filter(Objects::nonNull)
                 .toList());
     }

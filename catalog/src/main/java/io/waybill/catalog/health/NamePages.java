@@ -1,8 +1,7 @@
 package io.waybill.catalog.health;
 
-import org.apache.iceberg.catalog.Namespace;
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.waybill.catalog.names.Names;
 import io.waybill.catalog.names.Namespaces;
 import io.waybill.catalog.names.Review;
@@ -13,15 +12,20 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Predicate;
+import org.apache.iceberg.catalog.Namespace;
+import org.jspecify.annotations.Nullable;
 
 /** Goes through the tables of some namespaces and of all below them, by namespace and then by name, a page at a time. */
 final class NamePages {
     private final Deque<Review> left;
-private final @Nullable String only;
+    private final @Nullable String only;
 
-    NamePages(List<Review> namespaces) { this(namespaces, null); }
+    NamePages(List<Review> namespaces) {
+        this(namespaces, null);
+    }
 
-    private NamePages(List<Review> namespaces, @Nullable String only) { this.only = only;
+    private NamePages(List<Review> namespaces, @Nullable String only) {
+        this.only = only;
         this.left = new ArrayDeque<>(namespaces);
     }
 
@@ -40,14 +44,17 @@ private final @Nullable String only;
         int[] seen = {0};
         while (hasNext() && seen[0] < size) {
             Review part = left.pop();
-            byte[] next = Names.forEachTableInPage(rows, part.namespace(), part.from(), only == null ? size - seen[0]++ : 1, (name, id) -> {
-                seen[0]++;
-                Changed table = new Changed(id, name);
-                if ((only == null || only.equals(name.name())) && matches.test(table)) {
-                    found.add(table);
-                }
-            });
-            if (only != null) { break; } else if (next != null) {
+            byte[] next = Names.forEachTableInPage(
+                    rows, part.namespace(), part.from(), only == null ? size - seen[0]++ : 1, (name, id) -> {
+                        seen[0]++;
+                        Changed table = new Changed(id, name);
+                        if ((only == null || only.equals(name.name())) && matches.test(table)) {
+                            found.add(table);
+                        }
+                    });
+            if (only != null) {
+                break;
+            } else if (next != null) {
                 left.push(new Review(part.namespace(), next));
             } else {
                 Namespaces.childrenOf(rows, part.namespace()).reversed().forEach(child -> left.push(Review.of(child)));

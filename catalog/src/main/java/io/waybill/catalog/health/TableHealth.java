@@ -1,8 +1,5 @@
 package io.waybill.catalog.health;
 
-import io.waybill.catalog.upkeep.UpkeepRow;
-import io.waybill.tables.state.Head;
-import io.waybill.ledger.Rows;
 import static io.waybill.protocol.Finding.DELETE_FILES_LEFT;
 import static io.waybill.protocol.Finding.FILES_THRESHOLD;
 import static io.waybill.protocol.Finding.MANIFESTS_THRESHOLD;
@@ -14,8 +11,11 @@ import static org.apache.iceberg.TableProperties.WRITE_TARGET_FILE_SIZE_BYTES_DE
 
 import io.waybill.catalog.names.Inherited;
 import io.waybill.catalog.names.Managed;
+import io.waybill.catalog.upkeep.UpkeepRow;
+import io.waybill.ledger.Rows;
 import io.waybill.protocol.Finding;
 import io.waybill.tables.cleanup.Retention;
+import io.waybill.tables.state.Head;
 import io.waybill.tables.state.Profile;
 import io.waybill.tables.state.TableCounts;
 import io.waybill.tables.state.WindowRule;
@@ -24,7 +24,6 @@ import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.jspecify.annotations.Nullable;
@@ -100,7 +99,8 @@ public record TableHealth(
         scores.values().removeIf(score -> score < 1);
         Upkeep upkeep = !Boolean.parseBoolean(properties.apply(Profile.UPKEEP))
                 ? Upkeep.OFF
-                : !Collections.disjoint(scores.keySet(), Finding.CURED_BY_COMPACTION) || UpkeepRow.read(rows, counts.tableId()).isErasing()
+                : !Collections.disjoint(scores.keySet(), Finding.CURED_BY_COMPACTION)
+                                || UpkeepRow.read(rows, counts.tableId()).isErasing()
                         ? Upkeep.DUE
                         : Upkeep.IDLE;
         return new TableHealth(

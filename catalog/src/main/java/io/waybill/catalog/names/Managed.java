@@ -64,7 +64,8 @@ public record Managed(Rows rows, Inherited inherited) {
     /** Whether a table that is not at hand has a {@link #grace}. */
     public boolean hasGrace(long tableId) {
         Definition.Placement table = Definition.placement(rows, tableId);
-        return table != null && hasGrace(table); }
+        return table != null && hasGrace(table);
+    }
 
     public boolean hasGrace(Definition.Placement table) {
         return collects(table.properties()) && allowsGc(table.properties());

@@ -1,6 +1,5 @@
 package io.waybill.catalog.names;
 
-import java.util.concurrent.atomic.AtomicReference;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.waybill.catalog.keys.Transaction;
@@ -14,6 +13,7 @@ import io.waybill.tables.validity.Texts;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
@@ -57,9 +57,9 @@ public final class Names {
     /** Visits the name and id of each table in a namespace. */
     public static void forEachTable(Rows rows, Namespace namespace, BiConsumer<TableIdentifier, Long> visitor) {
         var _ = forEachTableInPage(rows, namespace, new byte[0], Integer.MAX_VALUE, visitor);
-}
+    }
 
-/**
+    /**
      * Visits the tables among so many of a namespace's names, and returns where the next page begins, or null after the last.
      *
      * @param from empty for the first page

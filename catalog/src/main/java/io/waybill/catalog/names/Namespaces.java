@@ -155,8 +155,11 @@ public final class Namespaces {
         Packer prefix = Names.childrenOf(parent);
         int start = prefix.pack().length;
         List<Namespace> children = new ArrayList<>();
-        rows.scan(prefix.pack(), prefix.packEnd(), (key, _) -> children.add(
-            Namespace.of(ObjectArrays.concat(parent.levels(), new String(key, start, key.length - start, UTF_8)))));
+        rows.scan(
+                prefix.pack(),
+                prefix.packEnd(),
+                (key, _) -> children.add(Namespace.of(
+                        ObjectArrays.concat(parent.levels(), new String(key, start, key.length - start, UTF_8)))));
         return children;
     }
 

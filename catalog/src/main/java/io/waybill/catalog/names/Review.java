@@ -1,11 +1,11 @@
 package io.waybill.catalog.names;
 
-import io.waybill.ledger.FormatLevel;
-import io.waybill.ledger.Gap;
-import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Condition;
 import io.waybill.ledger.Edit;
+import io.waybill.ledger.FormatLevel;
+import io.waybill.ledger.Gap;
 import io.waybill.ledger.KeyTag;
+import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Rows;
 import io.waybill.ledger.Unpacker;
@@ -44,9 +44,12 @@ public record Review(Namespace namespace, byte[] from) {
     public static List<Review> all(Rows rows) {
         List<Review> all = new ArrayList<>();
         int start = prefix().pack().length;
-        rows.scan(prefix().pack(), prefix().packEnd(), (key, row) -> all.add(new Review(
-                Names.readNamespace(new Unpacker(ByteBuffer.wrap(key, start, key.length - start))),
-                new Unpacker(row).bytes())));
+        rows.scan(
+                prefix().pack(),
+                prefix().packEnd(),
+                (key, row) -> all.add(new Review(
+                        Names.readNamespace(new Unpacker(ByteBuffer.wrap(key, start, key.length - start))),
+                        new Unpacker(row).bytes())));
         return all;
     }
 

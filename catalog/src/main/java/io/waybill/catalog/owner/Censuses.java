@@ -86,7 +86,9 @@ public final class Censuses {
         }
         return census == null
                 ? 0
-                : census.takenMillis() + EARLIEST_RENEWAL.toMillis() + Math.floorMod(table.tableId(), SPREAD.toMillis());
+                : census.takenMillis()
+                        + EARLIEST_RENEWAL.toMillis()
+                        + Math.floorMod(table.tableId(), SPREAD.toMillis());
     }
 
     /** Whether a table is to have a census of main at all times, since its next commit would wait long for one. */
@@ -104,7 +106,7 @@ public final class Censuses {
             return;
         }
         if (renewalMillis(table) < table.nowMillis()) {
-renewedAtMillis.put(tableId, table.nowMillis());
+            renewedAtMillis.put(tableId, table.nowMillis());
             alone(tableId, () -> take(table, head));
         }
     }

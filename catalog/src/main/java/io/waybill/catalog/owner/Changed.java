@@ -1,7 +1,5 @@
 package io.waybill.catalog.owner;
 
-import java.util.Objects;
-import java.util.function.Predicate;
 import io.waybill.catalog.keys.Transaction;
 import io.waybill.catalog.names.Names;
 import io.waybill.ledger.Condition;
@@ -12,7 +10,9 @@ import io.waybill.ledger.Unpacker;
 import io.waybill.tables.state.Head;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.jspecify.annotations.Nullable;
 

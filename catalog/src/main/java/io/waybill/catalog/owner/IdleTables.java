@@ -87,7 +87,7 @@ public final class IdleTables {
             return null;
         }
         if (isLoadedOften(tableId)) {
-            var _ = lanes.of(tableId);
+            var _ = lanes.keep(tableId);
         }
         return new Found(rows.toShow(), rows);
     }

@@ -1,6 +1,7 @@
 package io.waybill.catalog.owner;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElseGet;
 
 import io.waybill.catalog.Waits;
 import io.waybill.ledger.Ledger;
@@ -8,6 +9,7 @@ import io.waybill.tables.memory.SharedCaches;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -15,9 +17,24 @@ import org.jspecify.annotations.Nullable;
 /**
  * A warehouse's lanes, bounded in bytes together with the node's others. A lane that is evicted in mid-use merely becomes a second
  * owner for a moment.
+ *
+ * <p>A new lane is only passing, and competes for a quarter of the room. It is kept once its table is asked for again. So a crawl, a
+ * review or a mass of new tables pushes no busy one out.
  */
 final class Lanes {
-    private final SharedCaches.Part<Long, Lane> lanes;
+    /** Requests that are closer together than this are one client's visit. */
+    private static final int VISIT_SECONDS = 2;
+
+    private static final int TIME_BITS = 24;
+    private static final long USUAL_LANE_BYTES = 32 << 10;
+
+    private final Ledger ledger;
+    private final SharedCaches.Part<Long, Lane> kept;
+    private final SharedCaches.Part<Long, Lane> passing;
+
+    /** Each slot has the id of a table that came as a passing one, and below that the last bits of that second. */
+    private final AtomicLongArray arrivals;
+
     private final Function<Long, Lane> newLane;
     private final long cacheBytes;
     private final boolean takesStock;
@@ -27,13 +44,18 @@ final class Lanes {
      * What the node has cached.
      *
      * @param versions by table
-     * @param spareBytes what is free, less a quarter of the cache for the tables in it to grow into
+     * @param spareBytes what is free, less what is for passing tables and an eighth for the others to grow into
      */
     record Stock(Map<Long, Long> versions, AtomicLong spareBytes) {}
 
     Lanes(Ledger ledger, Waits waits, SharedCaches caches, long cacheBytes) {
         this.cacheBytes = cacheBytes;
-        this.lanes = caches.weighed("lanes", cacheBytes, Lane::weight);
+        this.ledger = ledger;
+        this.kept = caches.weighed("lanes", cacheBytes - cacheBytes / 4, Lane::weight);
+        this.passing = caches.weighed("passing lanes", cacheBytes / 4, Lane::weight);
+        this.arrivals = caches.once(
+                "arrivals of lanes",
+                () -> new AtomicLongArray(Math.clamp(2 * cacheBytes / USUAL_LANE_BYTES, 64, 1 << 20)));
         this.newLane = tableId -> new Lane(tableId, ledger, waits, this::reweigh);
         this.takesStock = caches.isFirst();
         this.lastStock =
@@ -42,11 +64,34 @@ final class Lanes {
 
     @Nullable
     Lane ifPresent(long tableId) {
-        return lanes.get(tableId);
+        Lane lane = kept.get(tableId);
+        return lane != null ? lane : passing.get(tableId);
     }
 
     Lane of(long tableId) {
-        return lanes.computeIfAbsent(tableId, newLane);
+        Lane lane = kept.get(tableId);
+        return lane != null ? lane : isBack(tableId) ? keep(tableId) : passing.computeIfAbsent(tableId, newLane);
+    }
+
+    /** For a table that is known to be busy. */
+    Lane keep(long tableId) {
+        Lane lane = kept.computeIfAbsent(
+                tableId, _ -> requireNonNullElseGet(passing.get(tableId), () -> newLane.apply(tableId)));
+        var _ = passing.remove(tableId);
+        return lane;
+    }
+
+    /** A race only delays the answer. */
+    private boolean isBack(long tableId) {
+        int slot = Math.floorMod(tableId, arrivals.length());
+        long arrival = arrivals.getOpaque(slot);
+        long mask = (1 << TIME_BITS) - 1;
+        long second = (ledger.now() / 1000) & mask;
+        if (arrival >>> TIME_BITS == tableId) {
+            return ((second - arrival) & mask) > VISIT_SECONDS;
+        }
+        arrivals.setOpaque(slot, tableId << TIME_BITS | second);
+        return false;
     }
 
     /**
@@ -55,8 +100,9 @@ final class Lanes {
      */
     Stock stock() {
         if (takesStock) {
-            Stock stock = new Stock(new HashMap<>(), new AtomicLong(cacheBytes * 3 / 4));
-            lanes.valuesOfTheNode().forEach(lane -> {
+            Stock stock = new Stock(new HashMap<>(), new AtomicLong(cacheBytes * 5 / 8));
+            passing.valuesOfTheNode().forEach(lane -> stock.versions.put(lane.tableId(), lane.cachedVersion()));
+            kept.valuesOfTheNode().forEach(lane -> {
                 stock.versions.put(lane.tableId(), lane.cachedVersion());
                 stock.spareBytes.addAndGet(-lane.weight());
             });
@@ -65,7 +111,12 @@ final class Lanes {
         return requireNonNull(lastStock.get());
     }
 
+    /** A table that is large beside the room for passing ones would be gone before it was asked for again. */
     private void reweigh(Lane lane) {
-        lanes.replace(lane.tableId(), lane, lane);
+        if (lane.weight() > cacheBytes / 16 && lane.equals(passing.get(lane.tableId()))) {
+            var _ = keep(lane.tableId());
+        } else if (!kept.replace(lane.tableId(), lane, lane)) {
+            passing.replace(lane.tableId(), lane, lane);
+        }
     }
 }

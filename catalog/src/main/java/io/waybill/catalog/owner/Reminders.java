@@ -2,7 +2,6 @@ package io.waybill.catalog.owner;
 
 import io.waybill.catalog.keys.Transaction;
 import io.waybill.catalog.names.Names;
-import io.waybill.ledger.Edit;
 import io.waybill.ledger.KeyTag;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Rows;
@@ -66,8 +65,14 @@ public enum Reminders {
                 tables.put(table, new Due(table, true, new ArrayList<>(0)));
             }
         });
-        scan(rows, prefix(), prefix().fixed(nowMillis), (table, key) -> !wanted.test(table.name())
-                || tables.computeIfAbsent(table, _ -> new Due(table, false, new ArrayList<>(1))).keys.add(key));
+        scan(
+                rows,
+                prefix(),
+                prefix().fixed(nowMillis),
+                (table, key) -> !wanted.test(table.name())
+                        || tables.computeIfAbsent(table, _ -> new Due(table, false, new ArrayList<>(1)))
+                                .keys
+                                .add(key));
         return tables.values().stream()
                 .sorted(Comparator.comparingLong(due -> due.table.tableId()))
                 .toList();
@@ -118,7 +123,8 @@ public enum Reminders {
     }
 
     private byte[] key(Changed table, long atMillis) {
-        return Names.write(table.name(), prefix().fixed(atMillis).number(table.tableId())).pack();
+        return Names.write(table.name(), prefix().fixed(atMillis).number(table.tableId()))
+                .pack();
     }
 
     private Packer prefix() {

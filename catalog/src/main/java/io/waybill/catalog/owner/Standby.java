@@ -8,6 +8,7 @@ import io.waybill.tables.memory.NoRoom;
 import io.waybill.tables.memory.WorkingMemory;
 import io.waybill.tables.state.Draft;
 import io.waybill.tables.state.Head;
+import io.waybill.tables.state.ListKind;
 import io.waybill.tables.state.Superseded;
 import io.waybill.tables.state.TableState;
 import java.time.Duration;
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 public final class Standby {
     /** Catching up on a few versions costs about as much as on one, so that is left to the takeover. */
     private static final int VERSIONS_BEHIND = 64;
+
+    /** A shorter table is quickly read, and most have just had their one commit of the day. */
+    private static final int MIN_SNAPSHOTS = 8;
 
     /** A longer history is read only if somebody asks for it, as on its owner. */
     private static final int MAX_SNAPSHOTS = 2000;
@@ -70,12 +74,15 @@ public final class Standby {
 
     private boolean isFarBehind(long tableId, @Nullable Long cachedVersion) {
         Head head = Head.read(ledger.rows(), tableId);
-        return head != null && (cachedVersion == null || head.version() - cachedVersion >= VERSIONS_BEHIND);
+        return head != null
+                && (cachedVersion == null
+                        ? head.sizes()[ListKind.SNAPSHOTS.ordinal()] >= MIN_SNAPSHOTS
+                        : head.version() - cachedVersion >= VERSIONS_BEHIND);
     }
 
     /** Returns the memory that the table takes. */
     private long read(long tableId) {
-        Lane lane = lanes.of(tableId);
+        Lane lane = lanes.keep(tableId);
         try {
             var _ = memory.run(() -> {
                 TableState table = lane.committed();

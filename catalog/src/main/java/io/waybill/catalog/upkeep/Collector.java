@@ -1,18 +1,16 @@
 package io.waybill.catalog.upkeep;
 
 import com.google.common.math.LongMath;
-import java.util.function.Consumer;
-import io.waybill.ledger.Command;
-import io.waybill.catalog.owner.Reminders;
 import com.google.common.util.concurrent.RateLimiter;
 import io.waybill.catalog.keys.Transaction;
 import io.waybill.catalog.names.Inherited;
 import io.waybill.catalog.names.Managed;
 import io.waybill.catalog.names.Names;
-import io.waybill.catalog.names.Namespaces;
 import io.waybill.catalog.owner.Changed;
 import io.waybill.catalog.owner.Pipeline;
+import io.waybill.catalog.owner.Reminders;
 import io.waybill.ledger.BackupHolds;
+import io.waybill.ledger.Command;
 import io.waybill.ledger.Ledger;
 import io.waybill.tables.cleanup.CollectorRows;
 import io.waybill.tables.cleanup.CollectorRows.Enrolment;
@@ -27,14 +25,12 @@ import io.waybill.tables.state.MetadataJson;
 import io.waybill.tables.state.TableState;
 import io.waybill.tables.state.Uncollected;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -58,9 +54,9 @@ public final class Collector {
     private static final Duration TIME_PER_TABLE = Duration.ofMinutes(1);
 
     /** A later backup shortens an earlier one's hold, but with this much notice. */
-private static final Duration PAUSE_UNDER_HOLD = Duration.ofHours(1);
+    private static final Duration PAUSE_UNDER_HOLD = Duration.ofHours(1);
 
-private static final Duration NOTABLE_DELAY = Duration.ofHours(1);
+    private static final Duration NOTABLE_DELAY = Duration.ofHours(1);
     private static final Logger LOG = LoggerFactory.getLogger(Collector.class);
 
     private final Ledger ledger;
@@ -107,7 +103,9 @@ private static final Duration NOTABLE_DELAY = Duration.ofHours(1);
 
     /** The tables to visit: those that are due, the changed ones with the collector's rows and, every few minutes, those that have become managed. */
     List<Reminders.Due> tables(Predicate<TableIdentifier> owns) {
-        deadlines.keySet().removeIf(table -> !owns.test(table.name()) || !table.hasItsName(new Transaction(ledger.rows())));
+        deadlines
+                .keySet()
+                .removeIf(table -> !owns.test(table.name()) || !table.hasItsName(new Transaction(ledger.rows())));
         resting.values().removeIf(until -> until <= ledger.now());
         boolean enrols = ledger.now() >= nextEnrolmentMillis;
         if (enrols) {
@@ -207,7 +205,8 @@ private static final Duration NOTABLE_DELAY = Duration.ofHours(1);
                 return;
             }
         } else {
-            long pause = Math.min(subject.grace.millis() / VISITS_PER_GRACE, LONGEST_PAUSE.toMillis()); resting.put(subject.table.id(), ledger.now() + pause);
+            long pause = Math.min(subject.grace.millis() / VISITS_PER_GRACE, LONGEST_PAUSE.toMillis());
+            resting.put(subject.table.id(), ledger.now() + pause);
         }
         Enrolment enrolment = subject.rows.enrolment();
         if (enrolment != null && enrolment.listedMillis() < ledger.now() - orphanAge(subject) && deleter.prepare()) {
@@ -329,9 +328,7 @@ private static final Duration NOTABLE_DELAY = Duration.ofHours(1);
     /** Null if it has lost the name. A dropped table stays as it is. */
     private @Nullable TableState current(Changed named, Transaction basis) {
         Parallel.await(ledger.sync());
-        return named.hasItsName(basis)
-                ? pipeline.committed(named.tableId())
-                : null;
+        return named.hasItsName(basis) ? pipeline.committed(named.tableId()) : null;
     }
 
     private @Nullable Subject subjectOf(Changed named, TableState table, Transaction basis) {

@@ -1,6 +1,5 @@
 package io.waybill.catalog.upkeep;
 
-import io.waybill.catalog.owner.Reminders;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.waybill.catalog.keys.Transaction;
@@ -12,6 +11,7 @@ import io.waybill.catalog.names.Predecessors;
 import io.waybill.catalog.names.Uuids;
 import io.waybill.catalog.owner.Changed;
 import io.waybill.catalog.owner.Pipeline;
+import io.waybill.catalog.owner.Reminders;
 import io.waybill.ledger.BackupHolds;
 import io.waybill.ledger.Command;
 import io.waybill.ledger.Edit;
@@ -126,7 +126,9 @@ final class Deleter {
     void narrowEntries() {
         if (ledger.now() >= nextNarrowingMillis) {
             nextNarrowingMillis = ledger.now() + NARROWING_PAUSE.toMillis();
-            Reminders.WIDE.standing(ledger.rows()).forEach(table -> Footprints.narrow(table.tableId(), ledger, warehouse));
+            Reminders.WIDE
+                    .standing(ledger.rows())
+                    .forEach(table -> Footprints.narrow(table.tableId(), ledger, warehouse));
         }
     }
 
@@ -194,7 +196,7 @@ final class Deleter {
         transaction.delete(Uuids.key(table.definition().metadata().uuid(), tableId));
         transaction.delete(dropped.key());
         transaction.delete(Changed.key(tableId));
-Planner.STANDING.forEach(kind -> kind.remove(transaction, tableId, _ -> true));
+        Planner.STANDING.forEach(kind -> kind.remove(transaction, tableId, _ -> true));
         transaction.delete(CheckRow.key(tableId));
         transaction.edit(Footprint.removal(ledger.rows(), tableId));
         transaction.edit(List.of(new Edit.DeleteRange(

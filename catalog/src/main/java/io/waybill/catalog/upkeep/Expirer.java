@@ -1,15 +1,13 @@
 package io.waybill.catalog.upkeep;
 
-import io.waybill.catalog.owner.Reminders;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.waybill.catalog.keys.Transaction;
 import io.waybill.catalog.names.Inherited;
 import io.waybill.catalog.names.Managed;
-import io.waybill.catalog.names.Names;
-import io.waybill.catalog.names.Namespaces;
 import io.waybill.catalog.owner.Changed;
 import io.waybill.catalog.owner.Pipeline;
+import io.waybill.catalog.owner.Reminders;
 import io.waybill.ledger.Ledger;
 import io.waybill.tables.cleanup.Expiry;
 import io.waybill.tables.cleanup.Retention;
@@ -19,7 +17,6 @@ import io.waybill.tables.state.MetadataJson;
 import io.waybill.tables.state.TableState;
 import java.time.Duration;
 import java.util.Objects;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -62,18 +59,26 @@ public final class Expirer {
     public long expire(Changed changed, Transaction basis) {
         long tableId = changed.tableId();
         // A dropped table stays as it is, in case it is brought back or registered elsewhere.
-        if (!changed.hasItsName(basis)) { return Reminders.NEVER;
+        if (!changed.hasItsName(basis)) {
+            return Reminders.NEVER;
         }
         Managed managed =
                 new Managed(ledger.rows(), Inherited.fixed(basis, changed.name().namespace()));
         TableState table = pipeline.committed(tableId);
-        if (table == null || table.list(ListKind.SNAPSHOTS).size() <= 1 || managed.retention(table.definition()) == null) { return Reminders.NEVER; }
+        if (table == null
+                || table.list(ListKind.SNAPSHOTS).size() <= 1
+                || managed.retention(table.definition()) == null) {
+            return Reminders.NEVER;
+        }
         if (managed.retentionWaits(pipeline.preview(tableId))) {
             if (waiting.asMap().put(tableId, changed) == null) {
                 LOG.warn(
                         "The retention of {} waits, since an expiry would stop a stock Flink sink's upserts on format 3. Give the job Waybill's client, and set waybill.expire.enabled=true",
                         MetadataJson.quote(changed.name().toString()));
-            } return 0; } waiting.invalidate(tableId);
+            }
+            return 0;
+        }
+        waiting.invalidate(tableId);
         // A sink may begin to upsert during a search, so each batch asks again.
         Function<Draft, @Nullable Retention> retention =
                 draft -> managed.retentionWaits(draft) ? null : managed.retention(draft.definition());
@@ -83,7 +88,8 @@ public final class Expirer {
             TableState committed = Objects.requireNonNullElse(pipeline.committed(tableId), table);
             expiry = new Expiry(
                     pipeline.preview(tableId), committed, ledger.rows(), retention, managed::grace, managed::allowsGc);
-        } while (expiry.isDue() && carryOut(expiry, changed, basis, deadline) && expiry.hasMore()); return expiry.restsUntilMillis();
+        } while (expiry.isDue() && carryOut(expiry, changed, basis, deadline) && expiry.hasMore());
+        return expiry.restsUntilMillis();
     }
 
     /** Returns whether all of its batches landed with time to spare. */

@@ -1,14 +1,8 @@
 package io.waybill.catalog.upkeep;
 
 import static java.util.Objects.requireNonNullElse;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.BlockingQueue;
-import java.util.function.BiConsumer;
-import io.waybill.ledger.Condition;
-import io.waybill.catalog.owner.Reminders;
 import static java.util.stream.Collectors.groupingBy;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.waybill.catalog.Platform;
 import io.waybill.catalog.Settings;
@@ -17,9 +11,10 @@ import io.waybill.catalog.names.Dropped;
 import io.waybill.catalog.names.FormerName;
 import io.waybill.catalog.owner.Changed;
 import io.waybill.catalog.owner.Pipeline;
-import io.waybill.catalog.views.Views;
+import io.waybill.catalog.owner.Reminders;
 import io.waybill.ledger.BackupHolds;
 import io.waybill.ledger.Command;
+import io.waybill.ledger.Condition;
 import io.waybill.ledger.Edit;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Standstills;
@@ -42,8 +37,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.TreeMap;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.apache.iceberg.catalog.TableIdentifier;
@@ -82,7 +79,7 @@ public final class Janitor {
     private final Warehouse warehouse;
     private final Deleter deleter;
     private final Planner planner;
-private final Expirer expirer;
+    private final Expirer expirer;
     private final Collector collector;
     private final TableChecks checks;
     private final Platform platform;
@@ -91,7 +88,6 @@ private final Expirer expirer;
     private final Room looks;
     private final ErasureReport erasures;
     private volatile long nextGarbageMillis;
-    
 
     public Janitor(
             Ledger ledger,
@@ -106,7 +102,7 @@ private final Expirer expirer;
         this.warehouse = warehouse;
         this.expirer = new Expirer(ledger, pipeline);
         this.planner = new Planner(ledger, platform, settings.warehouses());
-this.checks = checks;
+        this.checks = checks;
         this.looks = new Room(warehouse.caches(), "looks", LOOKS_AT_ONCE);
         this.storage = new PacedStorage(
                 warehouse, new RequestBudget(platform, settings.collectorRequests())::spend, settings.hidesRetries());
@@ -149,7 +145,8 @@ this.checks = checks;
         if (chore != Chore.DROPS) {
             attempt(() -> planner.review(owns));
         }
-        switch (chore) { case UPKEEP -> tendTables(owns);
+        switch (chore) {
+            case UPKEEP -> tendTables(owns);
             case DROPS -> attempt(() -> eraseDropped(owns));
             case GARBAGE -> attempt(() -> collectGarbage(owns));
             case CHECKS -> checkTables(owns);
@@ -179,7 +176,11 @@ this.checks = checks;
      * Works on a few tables at once, so that a slow one holds up no other. The small commands with which the jobs end go
      * together, since each costs every node a sync.
      */
-    private void drain(List<Reminders.Due> all, int atOnce, Predicate<TableIdentifier> owns, BiConsumer<Reminders.Due, Consumer<Command>> job) {
+    private void drain(
+            List<Reminders.Due> all,
+            int atOnce,
+            Predicate<TableIdentifier> owns,
+            BiConsumer<Reminders.Due, Consumer<Command>> job) {
         Queue<Reminders.Due> tables = new ConcurrentLinkedQueue<>(all);
         BlockingQueue<Command> finished = new LinkedBlockingQueue<>();
         warehouse.parallel().forEach(Collections.nCopies(Math.min(tables.size(), atOnce), tables), rest -> {
@@ -341,7 +342,7 @@ this.checks = checks;
             return false; // Another job has erased it meanwhile.
         }
         long nextExpiry = expirer.expire(changed, basis);
-long next = Math.min(nextExpiry, pipeline.censuses().nextRenewalMillis(tableId, nextExpiry != Reminders.NEVER));
+        long next = Math.min(nextExpiry, pipeline.censuses().nextRenewalMillis(tableId, nextExpiry != Reminders.NEVER));
         TableState table = requireNonNullElse(pipeline.committed(tableId), seen);
         if (table.head().filedAtMillis() < ledger.now() - MAX_UNFILED.toMillis()) {
             table = requireNonNullElse(pipeline.filed(tableId), table);

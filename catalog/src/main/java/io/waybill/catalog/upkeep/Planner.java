@@ -1,7 +1,5 @@
 package io.waybill.catalog.upkeep;
 
-import io.waybill.tables.state.Head;
-import java.util.Optional;
 import io.waybill.catalog.Platform;
 import io.waybill.catalog.health.TableHealth;
 import io.waybill.catalog.keys.Transaction;
@@ -20,12 +18,14 @@ import io.waybill.tables.files.Parallel;
 import io.waybill.tables.state.CheckRow;
 import io.waybill.tables.state.Definition;
 import io.waybill.tables.state.Footprint;
+import io.waybill.tables.state.Head;
 import io.waybill.tables.state.Uncollected;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.function.Predicate;
@@ -64,8 +64,9 @@ final class Planner {
     /** For a table that the janitor has finished with. The transaction must require its version, name and settings. */
     void handOver(Changed table, Transaction transaction) {
         Definition.Placement placement = Definition.placement(ledger.rows(), table.tableId());
-        if (placement != null) { var _ = transaction.get(UpkeepRow.key(table.tableId())); // An erasure makes no version.
- Set<Reminders> needed = remind(table, placement, transaction);
+        if (placement != null) {
+            var _ = transaction.get(UpkeepRow.key(table.tableId())); // An erasure makes no version.
+            Set<Reminders> needed = remind(table, placement, transaction);
             STANDING.forEach(kind -> kind.remove(
                     transaction, table.tableId(), name -> !needed.contains(kind) || !name.equals(table.name())));
         }
@@ -114,7 +115,11 @@ final class Planner {
         Managed managed = new Managed(ledger.rows(), Inherited.fixed(page, namespace));
         List<Changed> tables = new ArrayList<>();
         byte[] next = Names.forEachTableInPage(
-                ledger.rows(), namespace, review.from(), TABLES_PER_PAGE, (name, id) -> tables.add(new Changed(id, name)));
+                ledger.rows(),
+                namespace,
+                review.from(),
+                TABLES_PER_PAGE,
+                (name, id) -> tables.add(new Changed(id, name)));
         tables.forEach(table -> review(table, managed, page));
         if (next != null) {
             page.edit(List.of(new Review(namespace, next).put()));
@@ -133,12 +138,14 @@ final class Planner {
             if (placement != null) {
                 Set<Reminders> needed = remind(table, placement, page);
                 if (managed.expires(placement.properties())
-                        || STANDING.stream().anyMatch(kind -> !needed.contains(kind) && kind.stands(ledger.rows(), table))) {
+                        || STANDING.stream()
+                                .anyMatch(kind -> !needed.contains(kind) && kind.stands(ledger.rows(), table))) {
                     Reminders.UPKEEP.add(page, table, ledger.now());
                 }
             }
         } catch (RuntimeException e) {
-            // One table must not hold up the review of those after it. The janitor reports it until it has finished with it.
+            // One table must not hold up the review of those after it. The janitor reports it until it has finished
+            // with it.
             LOG.debug("A table was not reviewed", e);
             Reminders.UPKEEP.add(page, table, ledger.now());
         }
@@ -166,7 +173,11 @@ final class Planner {
         Inherited inherited = Inherited.from(ledger.rows(), table.name().namespace());
         Set<Reminders> needed = EnumSet.noneOf(Reminders.class);
         TableHealth health = ledger.read(rows -> Optional.ofNullable(Head.read(rows, table.tableId()))
-                        .map(head -> TableHealth.of(table.name(), TableHealth.count(rows, table.tableId(), head, warehouses), inherited, rows)))
+                        .map(head -> TableHealth.of(
+                                table.name(),
+                                TableHealth.count(rows, table.tableId(), head, warehouses),
+                                inherited,
+                                rows)))
                 .orElse(null);
         if (health != null && (!health.findings().isEmpty() || health.upkeep() == TableHealth.Upkeep.DUE)) {
             needed.add(Reminders.UNHEALTHY);

@@ -1,20 +1,17 @@
 package io.waybill.catalog.upkeep;
 
-import java.util.function.Predicate;
-import java.util.function.Consumer;
-import io.waybill.ledger.Command;
-import io.waybill.catalog.names.Review;
-import io.waybill.catalog.owner.Reminders;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.waybill.catalog.Waits;
 import io.waybill.catalog.keys.Outcome;
 import io.waybill.catalog.keys.Transaction;
 import io.waybill.catalog.names.Names;
-import io.waybill.catalog.names.Namespaces;
 import io.waybill.catalog.names.Naming;
+import io.waybill.catalog.names.Review;
 import io.waybill.catalog.owner.Changed;
 import io.waybill.catalog.owner.Pipeline;
+import io.waybill.catalog.owner.Reminders;
+import io.waybill.ledger.Command;
 import io.waybill.ledger.Gap;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.NonBlocking;
@@ -52,7 +49,9 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.catalog.TableIdentifier;
@@ -201,7 +200,8 @@ public final class TableChecks {
     /** Those of this node's tables that may be unchecked. */
     List<Reminders.Due> unchecked(Predicate<TableIdentifier> owns) {
         return Reminders.CHECKS.due(ledger.rows(), ledger.now(), owns).stream()
-                .filter(due -> !due.keys().isEmpty() || !CheckRow.isChecked(ledger, due.table().tableId()))
+                .filter(due -> !due.keys().isEmpty()
+                        || !CheckRow.isChecked(ledger, due.table().tableId()))
                 .toList();
     }
 
@@ -221,7 +221,8 @@ public final class TableChecks {
         }
         Transaction basis = new Transaction(ledger.rows());
         var _ = basis.get(Review.OF_ALL);
-        if (!due.keys().isEmpty() && (!table.hasItsName(basis) || CheckRow.isChecked(ledger, basis.get(CheckRow.key(table.tableId()))))) {
+        if (!due.keys().isEmpty()
+                && (!table.hasItsName(basis) || CheckRow.isChecked(ledger, basis.get(CheckRow.key(table.tableId()))))) {
             due.dismiss(basis);
             finished.accept(basis.command(null));
         }

@@ -1,7 +1,5 @@
 package io.waybill.catalog.upkeep;
 
-import io.waybill.catalog.owner.Changed;
-import io.waybill.catalog.owner.Reminders;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -16,6 +14,8 @@ import io.waybill.catalog.Waits;
 import io.waybill.catalog.keys.Transaction;
 import io.waybill.catalog.names.Inherited;
 import io.waybill.catalog.names.Names;
+import io.waybill.catalog.owner.Changed;
+import io.waybill.catalog.owner.Reminders;
 import io.waybill.catalog.upkeep.UpkeepRow.Erasure;
 import io.waybill.catalog.upkeep.UpkeepRow.Pause;
 import io.waybill.catalog.upkeep.UpkeepRow.Run;

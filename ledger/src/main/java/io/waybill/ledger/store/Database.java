@@ -38,6 +38,8 @@ import org.rocksdb.WriteOptions;
 
 /** One open RocksDB directory, with a column family for each space. It must not be used once it is closed. */
 final class Database implements Backend, AutoCloseable {
+    private static final int MAX_KEYS_OF_A_RANGE = 2000;
+
     /** It uses only the heap, so it may be asked while the database closes. */
     final ReadCache cache = new ReadCache();
 
@@ -100,12 +102,35 @@ final class Database implements Backend, AutoCloseable {
     /** Stores all of the changes or none. */
     void write(List<Change> changes) {
         List<Change> compacted = WriteBatches.compact(changes);
+        List<Change> byKey = withRangesByKey(compacted);
         try (WriteBatch encoded = WriteBatches.encode(compacted, space -> familyIds[space.ordinal()])) {
             db.write(unlogged, encoded);
         } catch (RocksDBException e) {
             throw Disk.failure(directory, e);
         }
-        cache.update(compacted, this);
+        cache.update(byKey, this);
+    }
+
+    /** The caches go by hashes, and would have to forget everything whenever a table is erased. So they are told a short range's keys. */
+    private List<Change> withRangesByKey(List<Change> changes) {
+        List<Change> byKey = new ArrayList<>(changes.size());
+        for (Change change : changes) {
+            if (change.end == null) {
+                byKey.add(change);
+                continue;
+            }
+            List<byte[]> keys = new ArrayList<>();
+            scan(change.space, change.key, change.end, (key, _) -> keys.add(key) && keys.size() <= MAX_KEYS_OF_A_RANGE);
+            byKey.stream()
+                    .filter(earlier -> earlier.value != null && change.covers(earlier.space, earlier.key))
+                    .forEach(earlier -> keys.add(earlier.key));
+            if (keys.size() > MAX_KEYS_OF_A_RANGE) {
+                byKey.add(change);
+            } else {
+                keys.forEach(key -> byKey.add(new Change(change.space, key, null, null)));
+            }
+        }
+        return byKey;
     }
 
     @Override

@@ -72,6 +72,24 @@ class ReadCacheTest {
         }
     }
 
+    @Test
+    void erasingATableLeavesTheOthersCached(@TempDir Path directory) {
+        try (Store store = Store.open(directory)) {
+            Driver log = new Driver(store);
+            log.apply(edits(put("t1h", "gone"), put("t2h", "stays")));
+            store.raiseFormat();
+
+            log.apply(edits(put("t1s", "gone too"), new Edit.DeleteRange(bytes("t1"), bytes("t2"))));
+            store.raiseFormat();
+            long before = store.stats().reads();
+
+            assertThat(store.rows().get(bytes("t2h"))).isEqualTo(bytes("stays"));
+            assertThat(store.rows().get(bytes("t1h"))).isNull();
+            assertThat(store.rows().get(bytes("t1s"))).isNull();
+            assertThat(store.stats().reads()).isEqualTo(before);
+        }
+    }
+
     private void loadAndCommit(Driver log) {
         for (int n = 0; n < COMMITS; n++) {
             String table = "table" + n % 200;

@@ -23,6 +23,7 @@ import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -91,6 +92,20 @@ class RememberedReadsTest {
         derive(ledger, LINE);
 
         assertThat(runs).hasValue(1);
+    }
+
+    @Test
+    void aCrawlLeavesAResultThatIsInUse() {
+        IntStream.range(0, 20).forEach(_ -> derive(ledger, LINE));
+
+        // Each of the 4,096 slots is asked for twice, on average.
+        for (int n = 0; n < 8192; n++) {
+            derive(ledger, KeyTag.NAME.key().text("crawled" + n).pack());
+        }
+        runs.set(0);
+        derive(ledger, LINE);
+
+        assertThat(runs).hasValue(0);
     }
 
     @Test

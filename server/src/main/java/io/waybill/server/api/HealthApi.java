@@ -77,8 +77,9 @@ public final class HealthApi {
         Page page = new Page(call);
         String name = call.query().get("name");
         HealthScan scan = scans.apply(call.warehouse());
-Matches found = inTurn(() -> scan.search(page.namespace, name, text, () -> readableBy(call), page.offset, page.limit));
-ObjectNode body = JsonUtil.mapper().createObjectNode().put("matches", found.total());
+        Matches found =
+                inTurn(() -> scan.search(page.namespace, name, text, () -> readableBy(call), page.offset, page.limit));
+        ObjectNode body = JsonUtil.mapper().createObjectNode().put("matches", found.total());
         ArrayNode rows = body.putArray("tables");
         found.page().forEach(table -> render(table, rows.addObject()));
         return Reply.json(body);
@@ -93,12 +94,15 @@ ObjectNode body = JsonUtil.mapper().createObjectNode().put("matches", found.tota
         Predicate<TableIdentifier> readable = readableBy(call);
         // Grants are looked at again, so that nothing is shown that came after a revocation.
         Ranking ranking = inTurn(() -> {
-            // Upkeep asks every few seconds, and must not have all names read for that.
-            if (upkeep.isEmpty()) {
-                body.put("tables", scan.count(page.namespace, () -> readableBy(call)));
-            }
-            return upkeep.equals("all") ? scan.rankKeptUp(page.namespace, readable) : scan.rank(page.namespace, readable);
-        }).only(readableBy(call));
+                    // Upkeep asks every few seconds, and must not have all names read for that.
+                    if (upkeep.isEmpty()) {
+                        body.put("tables", scan.count(page.namespace, () -> readableBy(call)));
+                    }
+                    return upkeep.equals("all")
+                            ? scan.rankKeptUp(page.namespace, readable)
+                            : scan.rank(page.namespace, readable);
+                })
+                .only(readableBy(call));
         ObjectNode counts = body.putObject("findings");
         FINDINGS.forEach((label, finding) -> counts.put(label, ranking.count(finding)));
         ArrayNode rows = body.putArray("ranking");

@@ -1,9 +1,9 @@
 package io.waybill.tables.cleanup;
 
-import com.google.common.math.LongMath;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.math.LongMath;
 import io.waybill.tables.state.Draft;
 import io.waybill.tables.state.Entry;
 import io.waybill.tables.state.Lineage;
@@ -34,7 +34,7 @@ public final class ExpiredSnapshots {
     private final Map<Long, Ancestors> ancestors = new HashMap<>();
     private final List<Found> found = new ArrayList<>();
     private long nextOrdinal;
-private long sameUntilMillis = Long.MAX_VALUE;
+    private long sameUntilMillis = Long.MAX_VALUE;
 
     /** All that is kept of a snapshot, whose summary may be large. */
     public record Found(long id, String manifestList) {}
@@ -173,13 +173,13 @@ private long sameUntilMillis = Long.MAX_VALUE;
         long millis = snapshot.timestampMillis();
         if (millis >= cutoff) {
             millis = draft.list(ListKind.SNAPSHOT_LOG)
-                        .streamFrom(entry.ordinal())
-                        .takeWhile(entry::isOfSameVersion)
-                        .reduce((earlier, later) -> earlier.snapshotId() == snapshot.id() ? earlier : later)
-                        .filter(logged -> logged.number("timestamp-ms") < snapshot.timestampMillis()
-                                && draft.lineage().isAncestor(landed, logged.snapshotId()))
-                        .map(logged -> logged.number("timestamp-ms"))
-                        .orElse(millis);
+                    .streamFrom(entry.ordinal())
+                    .takeWhile(entry::isOfSameVersion)
+                    .reduce((earlier, later) -> earlier.snapshotId() == snapshot.id() ? earlier : later)
+                    .filter(logged -> logged.number("timestamp-ms") < snapshot.timestampMillis()
+                            && draft.lineage().isAncestor(landed, logged.snapshotId()))
+                    .map(logged -> logged.number("timestamp-ms"))
+                    .orElse(millis);
         }
         if (millis >= cutoff) {
             sameUntilMillis = Math.min(sameUntilMillis, LongMath.saturatedAdd(millis, ageMillis));

@@ -59,7 +59,7 @@ public final class Expiry implements Change {
     private final Predicate<Definition> allowsGc;
     private final @Nullable ExpiredSnapshots due;
     private final boolean hasLapsedTags;
-private final boolean hasLapsingHolds;
+    private final boolean hasLapsingHolds;
     private final List<Found> found;
     private final Iterator<List<Found>> batches;
     private final @Nullable Mentions mentions;
@@ -90,7 +90,10 @@ private final boolean hasLapsingHolds;
         this.mentions = found.isEmpty() ? null : Mentions.of(idsOf(found), committed, preview.lineage());
         this.hasLapsedTags = !DroppedBranches.lapsedTags(preview).isEmpty();
         this.hasLapsingHolds = DroppedBranches.hasKeepingTag(preview)
-                || checkpoints.stream().anyMatch(it -> !it.isSparks() && !it.isKafkas() && it.atMillis() > preview.nowMillis() - STREAM_RETENTION.toMillis());
+                || checkpoints.stream()
+                        .anyMatch(it -> !it.isSparks()
+                                && !it.isKafkas()
+                                && it.atMillis() > preview.nowMillis() - STREAM_RETENTION.toMillis());
     }
 
     /** Notes the catalog's manifests that a new snapshot no longer lists. They go when the snapshots before it have gone. */

@@ -1,6 +1,5 @@
 package io.waybill.tables.state;
 
-import io.waybill.tables.files.Territory;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -14,6 +13,7 @@ import io.waybill.ledger.Rows;
 import io.waybill.ledger.Unpacker;
 import io.waybill.protocol.FileNames;
 import io.waybill.tables.files.Locations;
+import io.waybill.tables.files.Territory;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
