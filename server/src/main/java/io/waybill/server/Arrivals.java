@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  * Releases a standby's pending commands as their files reach the replica. It looks only for what each command brought, so a
  * table that nobody writes costs nothing. One thread calls it, and storage is asked on others.
  *
- * <p>A file that was deleted in its own region may never come. So a command stops waiting for one that its table no longer
+ * <p>A file that was deleted in its own region may never come. So in time a command stops waiting for one that its table no longer
  * needs: because the table has been dropped, the file has been replaced, or a later snapshot is whole without it.
  */
 final class Arrivals implements Promotion.Referee {
@@ -157,15 +157,14 @@ final class Arrivals implements Promotion.Referee {
         return backlog.bytes() > maxPendingBytes;
     }
 
-    /** It ends even if the old cluster goes on writing faster than this reads, and then leaves the rest unread. */
+    /** If the commands that lack files fill the heap, it leaves the rest of the archive unread. */
     @Override
     public void catchUp(Follower follower) {
         Backlog backlog = follower.backlog();
-        long beganMillis = System.currentTimeMillis();
         boolean wasFull;
         do {
-            while (step(follower) && backlog.decidedMillis() < beganMillis + SHORTEST_PAUSE.toMillis()) {
-                Thread.yield();
+            for (boolean hasMore = true; hasMore; ) {
+                hasMore = step(follower);
             }
             wasFull = isFull(backlog);
             awaitLooks(backlog);
@@ -219,15 +218,16 @@ final class Arrivals implements Promotion.Referee {
     }
 
     private void lookAgain(Watch watch, Backlog backlog) {
-        Rows rows = backlog.decidedRows();
-        boolean isOverdue = backlog.decidedMillis() - watch.command.timeMillis() >= patience.toMillis();
-        watch.looseFiles.removeIf(file -> (isOverdue && !file.isNamedIn(rows))
-                || Head.tableOf(file.row().key()).stream().anyMatch(table -> isGone(table, rows)));
-        watch.parts.removeIf(part -> {
-            boolean hasExpired = isOverdue && part.version.hasExpiredIn(rows);
-            part.survivor = hasExpired ? part.version.survivorIn(rows) : null;
-            return (hasExpired && part.survivor == null) || isGone(part.version.tableId(), rows);
-        });
+        if (backlog.decidedMillis() - watch.command.timeMillis() >= patience.toMillis()) {
+            Rows rows = backlog.decidedRows();
+            watch.looseFiles.removeIf(file -> !file.isNamedIn(rows)
+                    || Head.tableOf(file.row().key()).stream().anyMatch(table -> isGone(table, rows)));
+            watch.parts.removeIf(part -> {
+                boolean hasExpired = part.version.hasExpiredIn(rows);
+                part.survivor = hasExpired ? part.version.survivorIn(rows) : null;
+                return (hasExpired && part.survivor == null) || isGone(part.version.tableId(), rows);
+            });
+        }
         look(watch);
     }
 

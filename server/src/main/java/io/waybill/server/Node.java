@@ -151,7 +151,7 @@ public final class Node implements AutoCloseable {
                         .clock(MachineClock.withWall(seams.clock()))
                         .tls(certificates == null ? null : certificates::forNodes)
                         .archive(archive.config())
-                        .origin(origin.marks())
+                        .origin(origin.marks(), null)
                         .batching(PacedPolling::pause, PacedPolling::new)
                         .mayReach(seams.mayReach())));
         Ledger ledger = new WatchedLedger(seams.ledger().apply(raft), metrics.costs());

@@ -34,6 +34,11 @@ record OriginStorage(@Nullable FileIO storage, List<String> warehouses) implemen
         return storage == null ? null : new BlobMarks(storage, warehouses);
     }
 
+    @Nullable
+    MarkStore archiveIn(String location) {
+        return storage == null ? null : ArchiveLocation.in(storage, location);
+    }
+
     @Override
     public void close() {
         if (storage != null) {

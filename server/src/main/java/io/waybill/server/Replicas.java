@@ -8,6 +8,7 @@ import io.waybill.ledger.Edit;
 import io.waybill.ledger.Rows;
 import io.waybill.server.warehouses.Secrets;
 import io.waybill.storage.Storage;
+import io.waybill.storage.s3.MappedBuckets;
 import io.waybill.tables.files.Locations;
 import io.waybill.tables.files.Parallel;
 import io.waybill.tables.files.Warehouse;
@@ -22,11 +23,14 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.util.PropertyUtil;
 
 /** Every warehouse's storage as a standby's region has it. One thread calls it, and any may open what it returns. */
 final class Replicas implements AutoCloseable {
     /** Followed by a warehouse's name, a dot, and one of its settings that differs in this region. */
     static final String SETTINGS = "standby.warehouse.";
+
+    private static final String ENDPOINT = "s3.endpoint";
 
     private final NodeConfig node;
     private final Secrets secrets;
@@ -37,13 +41,19 @@ final class Replicas implements AutoCloseable {
     private Map<WarehouseRow, Replica> byRow = Map.of();
     private long version = -1;
 
-    /** @param storage is opened when it is first needed, and throws if the settings are wrong */
-    record Replica(String name, Supplier<Warehouse> storage) {}
+    /**
+     * @param place where it is looked for, so that an operator sees a warehouse that is still read in the old region
+     * @param storage is opened when it is first needed, and throws if the settings are wrong
+     */
+    record Replica(String name, String place, Supplier<Warehouse> storage) {}
 
     Replicas(NodeConfig node) {
         this.node = node;
         this.secrets = new Secrets(node.list(Option.SECRETS_KEYS));
-        this.first = new Replica(WarehouseRow.FIRST, Suppliers.memoize(() -> open(node)));
+        this.first = new Replica(
+                WarehouseRow.FIRST,
+                placeOf(node.catalog().warehouses().getFirst(), node.storage()),
+                Suppliers.memoize(() -> open(node)));
     }
 
     /** The first warehouse passes over a file that lies in none. */
@@ -53,12 +63,9 @@ final class Replicas implements AutoCloseable {
         return nearest != null && Locations.canonical(file).startsWith(nearest.getKey()) ? nearest.getValue() : first;
     }
 
-    List<String> names(Rows rows) {
+    List<Replica> all(Rows rows) {
         refresh(rows);
-        return Stream.concat(Stream.of(first), byLocation.values().stream())
-                .map(Replica::name)
-                .distinct()
-                .toList();
+        return Stream.concat(Stream.of(first), byLocation.values().stream()).toList();
     }
 
     /** Makes this region's settings the warehouses' own. */
@@ -67,6 +74,7 @@ final class Replicas implements AutoCloseable {
         WarehouseRows.begin(transaction);
         for (WarehouseRow row : WarehouseRows.all(rows)) {
             if (!row.isDropped() && !settingsOf(row).isEmpty()) {
+                var _ = configOf(row);
                 Map<String, String> settings = new HashMap<>(row.settings());
                 settings.putAll(secrets.stored(settingsOf(row)));
                 WarehouseRows.put(transaction, row.with(settings));
@@ -88,7 +96,7 @@ final class Replicas implements AutoCloseable {
             Map<WarehouseRow, Replica> now = new LinkedHashMap<>();
             for (WarehouseRow row : WarehouseRows.all(rows)) {
                 if (!row.isDropped()) {
-                    now.put(row, byRow.getOrDefault(row, new Replica(row.name(), Suppliers.memoize(() -> open(row)))));
+                    now.put(row, byRow.containsKey(row) ? byRow.get(row) : replicaOf(row));
                 }
             }
             byRow = now;
@@ -97,16 +105,30 @@ final class Replicas implements AutoCloseable {
         }
     }
 
+    private Replica replicaOf(WarehouseRow row) {
+        Map<String, String> settings = new HashMap<>(row.settings());
+        settings.putAll(settingsOf(row));
+        Map<String, String> own = PropertyUtil.propertiesWithPrefix(settings, "storage.");
+        Map<String, String> storage = new HashMap<>(own.containsKey(ENDPOINT) ? Map.of() : node.storage());
+        storage.putAll(own);
+        return new Replica(row.name(), placeOf(row.location(), storage), Suppliers.memoize(() -> open(configOf(row))));
+    }
+
+    private static String placeOf(String location, Map<String, String> storage) {
+        return MappedBuckets.of(storage).locate(location)
+                + (storage.containsKey(ENDPOINT) ? " at " + storage.get(ENDPOINT) : "");
+    }
+
     private Map<String, String> settingsOf(WarehouseRow row) {
         return node.withPrefix(SETTINGS + row.name() + ".");
     }
 
-    private Warehouse open(WarehouseRow row) {
+    private NodeConfig configOf(WarehouseRow row) {
         Map<String, String> stored = new HashMap<>(row.settings());
         stored.keySet().removeAll(settingsOf(row).keySet());
         Map<String, String> settings = new HashMap<>(secrets.inTheClear(stored));
         settings.putAll(settingsOf(row));
-        return open(WarehouseSettings.apply(node, true, row.location(), settings));
+        return WarehouseSettings.apply(node, true, row.location(), settings);
     }
 
     private Warehouse open(NodeConfig config) {

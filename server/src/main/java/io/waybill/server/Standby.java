@@ -43,8 +43,8 @@ public final class Standby implements AutoCloseable {
     private static final Duration SAVE_EVERY = Duration.ofSeconds(5);
     private static final Duration SURVEY_EVERY = Duration.ofSeconds(10);
 
-    /** After this much of the log, it asks whether a file is still needed. That can take a search of the whole table. */
-    private static final Duration PATIENCE = Duration.ofMinutes(5);
+    /** A file that is this late may have been deleted before it was copied. Amazon replicates within half of it. */
+    private static final Duration PATIENCE = Duration.ofMinutes(30);
 
     private final NodeConfig config;
     private final Duration patience;
@@ -77,7 +77,10 @@ public final class Standby implements AutoCloseable {
         this.storage = Node.openStorage(config);
         this.originStorage = OriginStorage.of(config);
         this.replicas = new Replicas(config);
-        this.raft = Node.raftConfig(config, storage).origin(originStorage.marks());
+        this.raft = Node.raftConfig(config, storage)
+                .origin(
+                        originStorage.marks(),
+                        originStorage.archiveIn(source.site().name()));
         this.clusters = Promotion.clustersIn(raft);
     }
 
@@ -193,7 +196,7 @@ public final class Standby implements AutoCloseable {
                     follower.cluster(),
                     follower.backlog(),
                     arrivals,
-                    replicas.names(follower.backlog().decidedRows()),
+                    replicas.all(follower.backlog().decidedRows()),
                     problem);
             Thread.sleep(hasMore ? Duration.ZERO : PAUSE);
         }

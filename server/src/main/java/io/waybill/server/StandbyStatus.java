@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.waybill.ledger.store.Backlog;
+import io.waybill.server.Replicas.Replica;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -41,7 +42,7 @@ final class StandbyStatus {
         publish(JsonUtil.mapper().createObjectNode().put("problem", problem));
     }
 
-    void write(String cluster, Backlog backlog, Arrivals arrivals, List<String> warehouses, @Nullable String problem) {
+    void write(String cluster, Backlog backlog, Arrivals arrivals, List<Replica> warehouses, @Nullable String problem) {
         long until = backlog.decidedMillis();
         ObjectNode status = JsonUtil.mapper()
                 .createObjectNode()
@@ -53,9 +54,14 @@ final class StandbyStatus {
                 .put("problem", problem);
         ArrayNode rows = status.putArray("warehouses");
         Map<String, ObjectNode> byName = new LinkedHashMap<>();
-        warehouses.forEach(
-                name -> byName.put(name, rows.addObject().put("warehouse", name).put("files-until-at-ms", until)));
-        long oldest = until;
+        warehouses.forEach(it -> byName.put(
+                it.name(),
+                rows.addObject()
+                        .put("warehouse", it.name())
+                        .put("replica", it.place())
+                        .put("files-until-at-ms", until)));
+        long now = System.currentTimeMillis();
+        long oldest = now;
         for (Arrivals.Watch watch : arrivals.watches()) {
             ObjectNode row = byName.remove(watch.replica.name());
             if (row != null) {
@@ -64,7 +70,7 @@ final class StandbyStatus {
                 oldest = Math.min(oldest, watch.command.timeMillis());
             }
         }
-        publish(status.put("files-lag-seconds", (until - oldest) / 1000.0));
+        publish(status.put("files-lag-seconds", (now - oldest) / 1000.0));
     }
 
     private void publish(ObjectNode status) {

@@ -62,7 +62,8 @@ public final class StandbyCommands implements Callable<Integer> {
         } catch (NoSuchFileException e) {
             throw new Failure("No standby has run in " + data + ".", e);
         }
-        output.fieldsAndTable((ObjectNode) status, "warehouses", "warehouse", "files-until-at-ms", "waits-for");
+        output.fieldsAndTable(
+                (ObjectNode) status, "warehouses", "warehouse", "replica", "files-until-at-ms", "waits-for");
         Instant written = timeOf(status.path("written-at-ms"));
         if (written.plus(LONGEST_SILENCE).isBefore(Instant.now())) {
             throw new Failure("The standby has been silent since " + written + ".");
@@ -166,7 +167,7 @@ public final class StandbyCommands implements Callable<Integer> {
         JsonNode json = report.json();
         List<String> lines = new ArrayList<>(List.of(result));
         lines.add(
-                "The replica has the archive of cluster %s up to %s. A commit that it has no trace of is lost unnamed."
+                "The archive of cluster %s was read up to %s. Any later commit is lost, whether or not it is named here."
                         .formatted(json.path("cluster").asText(), timeOf(json.path("archive-until-at-ms"))));
         if (json.has("archive-lacks-until-at-ms")) {
             lines.add("It lacks pieces that the cluster archived, up to %s."

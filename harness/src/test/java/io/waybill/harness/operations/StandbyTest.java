@@ -13,11 +13,13 @@ import io.waybill.server.NodeConfig;
 import io.waybill.server.Seams;
 import io.waybill.server.Standby;
 import io.waybill.storage.LocalFileIO;
+import java.io.File;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -31,6 +33,7 @@ import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.rest.RESTCatalog;
 import org.apache.iceberg.view.BaseView;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -39,10 +42,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Which commits a promotion would give up. The standby reads the cluster's own directories, and stopped before any table was made.
- * So a file that a test deletes is one that has yet to arrive.
+ * So a file that a test hides is one that has yet to arrive.
  */
 class StandbyTest {
     private static final Duration PATIENCE = Duration.ofMinutes(2);
+    private static final String HIDDEN = ".hidden";
     private static final Ports PORTS = Ports.claimFree();
     private static final URI ADDRESS = URI.create("http://127.0.0.1:" + PORTS.http(1));
     private static final RESTCatalog CATALOG = new RESTCatalog();
@@ -51,6 +55,7 @@ class StandbyTest {
     private static Path settings;
 
     private final TableIdentifier name = newName();
+    private final List<String> hidden = new ArrayList<>();
 
     @TempDir
     static Path dir;
@@ -74,6 +79,13 @@ class StandbyTest {
     static void stop() throws IOException {
         CATALOG.close();
         node.close();
+    }
+
+    /** One that stayed away would hold back the drops and renames of later tests. */
+    @AfterEach
+    void bringFilesBack() {
+        hidden.forEach(file ->
+                assertThat(new File(file + HIDDEN).renameTo(new File(file))).isTrue());
     }
 
     @Test
@@ -101,7 +113,7 @@ class StandbyTest {
         assertThat(givenUp(PATIENCE)).isEmpty();
 
         for (String file : files) {
-            table.io().deleteFile(file);
+            hide(file);
             assertThat(givenUp(PATIENCE))
                     .containsExactly("append lacks " + file, "update-table rests on an earlier one");
         }
@@ -116,7 +128,7 @@ class StandbyTest {
         table.newAppend().appendFile(Lake.file(table)).commit();
         assertThat(table.currentSnapshot().allManifests(table.io())).hasSize(1);
 
-        table.io().deleteFile(first.location());
+        hide(first.location());
 
         assertThat(givenUp(PATIENCE))
                 .containsExactly("append lacks " + first.location(), "append rests on an earlier one");
@@ -135,21 +147,43 @@ class StandbyTest {
                 .create();
         String file = view.operations().current().metadataFileLocation();
 
-        List.of(data.location(), file).forEach(creation.table().io()::deleteFile);
+        List.of(data.location(), file).forEach(this::hide);
 
         assertThat(givenUp(PATIENCE))
                 .containsExactly("create-table lacks " + data.location(), "create-view lacks " + file);
     }
 
     @Test
-    void aDropDoesNotWaitForFilesThatItsEngineHasDeleted() throws IOException {
+    void aDropInTimeStopsWaitingForFilesThatItsEngineHasDeleted() throws IOException {
         Table table = CATALOG.createTable(name, Lake.SCHEMA);
         DataFile data = append(table);
         CATALOG.dropTable(name, false);
-        List.of(data.location(), metadataFileOf(table)).forEach(table.io()::deleteFile);
+        List.of(data.location(), metadataFileOf(table)).forEach(this::hide);
         CATALOG.createTable(name, Lake.SCHEMA);
 
-        assertThat(givenUp(PATIENCE)).isEmpty();
+        assertThat(givenUp(PATIENCE)).hasSize(3);
+        assertThat(givenUp(Duration.ZERO)).isEmpty();
+    }
+
+    @Test
+    void aSwapIsGivenUpWithTheRowsThatItSwappedIn() throws IOException {
+        TableIdentifier fresh = TableIdentifier.of("db", name.name() + "_fresh");
+        TableIdentifier former = TableIdentifier.of("db", name.name() + "_former");
+        CATALOG.createTable(name, Lake.SCHEMA);
+        Table table = CATALOG.createTable(fresh, Lake.SCHEMA);
+        DataFile data = append(table);
+        CATALOG.renameTable(name, former);
+        CATALOG.renameTable(fresh, name);
+        CATALOG.dropTable(former, true);
+
+        hide(data.location());
+
+        assertThat(givenUp(PATIENCE))
+                .containsExactly(
+                        "append lacks " + data.location(),
+                        "rename-table rests on an earlier one",
+                        "rename-table rests on an earlier one",
+                        "drop-table rests on an earlier one");
     }
 
     @Test
@@ -158,19 +192,22 @@ class StandbyTest {
         DataFile data = append(table);
         Snapshot first = table.currentSnapshot();
         append(table);
-        table.expireSnapshots().expireSnapshotId(first.snapshotId()).commit();
-        table.io().deleteFile(first.manifestListLocation());
+        table.expireSnapshots()
+                .expireSnapshotId(first.snapshotId())
+                .deleteWith(_ -> {})
+                .commit();
+        hide(first.manifestListLocation());
 
         assertThat(givenUp(PATIENCE)).hasSize(3);
         assertThat(givenUp(Duration.ZERO)).isEmpty();
-        table.io().deleteFile(data.location());
+        hide(data.location());
         assertThat(givenUp(Duration.ZERO)).hasSize(3);
     }
 
     @Test
     void aPromotionWithoutConsentNamesTheCommitAndLeavesNothingThatCanStart() throws IOException {
         Table table = CATALOG.createTable(name, Lake.SCHEMA);
-        table.io().deleteFile(append(table).location());
+        hide(append(table).location());
         awaitArchive();
 
         Operator.Result refused = waybill("standby", "promote", "--old-cluster-stopped", "--config", settings);
@@ -193,6 +230,11 @@ class StandbyTest {
                             + change.get("why").asText())
                     .toList();
         }
+    }
+
+    private void hide(String file) {
+        assertThat(new File(file).renameTo(new File(file + HIDDEN))).isTrue();
+        hidden.add(file);
     }
 
     /** A drop is confirmed only once the archive has it. */

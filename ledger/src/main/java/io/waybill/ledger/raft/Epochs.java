@@ -124,6 +124,12 @@ final class Epochs implements Restore.Clusters {
                 .toList();
     }
 
+    boolean hasRun(String cluster) {
+        return storage.locations().stream()
+                .anyMatch(location ->
+                        !inStorage(() -> location.list(cluster + "/")).isEmpty());
+    }
+
     /** The number that a cluster has last claimed, which says nothing of whether it won. */
     OptionalLong lastClaimOf(long cluster) {
         return claims().stream()

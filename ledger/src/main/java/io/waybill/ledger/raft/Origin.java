@@ -105,7 +105,7 @@ public final class Origin {
     /** A notice that went to the replica itself, or to some other bucket, would stop nobody. */
     private void requireHomeOf(String cluster) {
         checkArgument(
-                !marks().list(cluster + "/").isEmpty(),
+                epochs().hasRun(cluster),
                 "The settings standby.origin.* lead to storage in which cluster %s has left no marks",
                 cluster);
         String probe = "probes/" + DataDirectory.name(UUID.randomUUID().getLeastSignificantBits());

@@ -96,7 +96,7 @@ public final class Promotion {
         Backups.restore(
                 scratch.resolve("store"),
                 start::fetch,
-                store -> observer.accept(catchUp(start.resume(store, referee::arrived), store)));
+                store -> observer.accept(catchUp(resume(store), store, successors())));
     }
 
     /**
@@ -107,29 +107,53 @@ public final class Promotion {
         Founding.restore(
                 config,
                 fencing,
-                (directory, founding) -> Backups.restore(directory, start::fetch, store -> {
-                    Follower follower = start.resume(store, referee::arrived);
-                    List<Edit.Put> edits = new ArrayList<>(List.of(mark()));
-                    SequencedSet<String> old = new LinkedHashSet<>(List.of(start.cluster()));
-                    Loss loss = catchUp(follower, store);
-                    consent.accept(loss);
-                    if (fencing != Fencing.NONE) {
-                        old.addAll(Forebears.in(store.rows()));
-                        old.addAll(loss.successors);
-                        fence(old, founding, store.rows(), isOldClusterStopped);
-                        loss = catchUp(follower, store);
-                        consent.accept(loss);
-                    }
-                    EarlyKeys.Known early = new EarlyKeys.Known();
-                    if (fencing != Fencing.NONE && obstacle.join() == null) {
-                        early = EarlyKeys.allIn(origin.marks());
-                    } else {
-                        edits.add(Origin.owing(old));
-                    }
-                    early.keys.addAll(earlyKeysOf(loss));
-                    edits.addAll(referee.moveIn(store.rows()));
-                    store.amend(early.keys, early.coveredUntil, edits);
-                }));
+                (directory, founding) -> Backups.restore(
+                        directory, start::fetch, store -> fill(store, founding, isOldClusterStopped, consent)));
+    }
+
+    private void fill(Store store, Founding founding, boolean isOldClusterStopped, Consumer<Loss> consent) {
+        boolean isDrill = founding.fencing() == Fencing.NONE;
+        Follower follower = resume(store);
+        List<String> successors = successors();
+        Loss loss = catchUp(follower, store, successors);
+        consent.accept(loss);
+        SequencedSet<String> old = new LinkedHashSet<>(List.of(start.cluster()));
+        old.addAll(Forebears.in(store.rows()));
+        old.addAll(successors);
+        if (!isDrill) {
+            fence(old, founding, store.rows(), isOldClusterStopped);
+            loss = catchUp(follower, store, successors);
+            consent.accept(loss);
+        }
+        boolean isFenced = !isDrill && loss.obstacle == null;
+        EarlyKeys.Known early = isFenced ? EarlyKeys.allIn(origin.marks()) : new EarlyKeys.Known();
+        early.keys.addAll(earlyKeysOf(loss));
+        List<Edit.Put> edits = new ArrayList<>(referee.moveIn(store.rows()));
+        edits.addAll(isFenced ? List.of(mark()) : List.of(mark(), Origin.owing(old)));
+        store.amend(early.keys, early.coveredUntil, edits);
+    }
+
+    private Follower resume(Store store) {
+        Follower follower = start.resume(store, referee::arrived);
+        MarkStore original = config.originArchive();
+        if (original != null && obstacle.join() == null) {
+            try {
+                follower.completeFrom(original);
+            } catch (RuntimeException e) {
+                progress.accept("The old region's own archive cannot be read: " + e.getMessage());
+            }
+        }
+        return follower;
+    }
+
+    /** In either region. One that never ran, as after a promotion that failed, has committed nothing. */
+    private List<String> successors() {
+        return (obstacle.join() == null
+                        ? Stream.of(new Epochs(config), origin.epochs())
+                        : Stream.of(new Epochs(config)))
+                .flatMap(region -> region.successorsOf(start.cluster()).stream().filter(region::hasRun))
+                .distinct()
+                .toList();
     }
 
     private void fence(SequencedSet<String> old, Founding founding, Rows rows, boolean isOldClusterStopped) {
@@ -156,9 +180,10 @@ public final class Promotion {
         founding.claim(rows, List.copyOf(old)); // Its wait outlasts the leases in both regions.
     }
 
-    private Loss catchUp(Follower follower, Store store) {
+    private Loss catchUp(Follower follower, Store store, List<String> successors) {
         referee.catchUp(follower);
         follower.backlog().apply();
+        var _ = referee.moveIn(store.rows()); // So that a wrong setting is refused before anything is fenced.
         List<Stranded> stranded = new ArrayList<>();
         follower.showLater(
                 progress, entry -> stranded.add(new Stranded(Commands.decode(entry.command()), entry.timeMillis())));
@@ -170,7 +195,7 @@ public final class Promotion {
                 stranded,
                 follower.backlog().decidedMillis(),
                 follower.knownEndMillis(problem == null ? origin.marks() : config.marks()),
-                (problem == null ? origin.epochs() : new Epochs(config)).successorsOf(start.cluster()),
+                successors,
                 problem);
     }
 

@@ -37,6 +37,7 @@ public final class RaftConfig {
     private @Nullable Supplier<MutualTls> tls;
     private @Nullable ArchiveConfig archive;
     private @Nullable MarkStore origin;
+    private @Nullable MarkStore originArchive;
     private @Nullable PacketFilter packetFilter;
 
     /**
@@ -69,10 +70,16 @@ public final class RaftConfig {
         return this;
     }
 
-    /** The marks in the storage of which this node's is a replica. */
-    public RaftConfig origin(@Nullable MarkStore value) {
-        origin = value;
+    /** The marks in the storage of which this node's is a replica, and where that may have the archive. */
+    public RaftConfig origin(@Nullable MarkStore marksThere, @Nullable MarkStore archiveThere) {
+        origin = marksThere;
+        originArchive = archiveThere;
         return this;
+    }
+
+    @Nullable
+    MarkStore originArchive() {
+        return originArchive;
     }
 
     @Nullable

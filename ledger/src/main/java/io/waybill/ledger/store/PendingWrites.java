@@ -1,7 +1,9 @@
 package io.waybill.ledger.store;
 
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeMap;
+import com.google.common.collect.SetMultimap;
 import com.google.common.collect.TreeRangeMap;
 import io.waybill.ledger.Command;
 import io.waybill.ledger.Condition;
@@ -24,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A command rests on those that wrote what it requires or writes. It also rests on those that wrote any row or note of a
  * table that it touches, since a table's head stands for its other rows in conditions.
+ *
+ * <p>One that frees a name rests on all earlier ones of its warehouse. No condition shows that a job drops or renames a table
+ * because it has just filled another, and without that one the drop would take the only copy.
  */
 final class PendingWrites implements View {
     private final View stored;
@@ -32,6 +37,9 @@ final class PendingWrites implements View {
 
     /** By {@link #subjectOf subject}. */
     private final Map<Object, Pending> lastWriters = new HashMap<>();
+
+    /** By warehouse, the last command that freed a name, and all since. */
+    private final SetMultimap<Long, Pending> sinceBarrier = HashMultimap.create();
 
     /** @param value null for rows that are deleted */
     private record Write(Pending writer, byte @Nullable [] value) {}
@@ -61,12 +69,19 @@ final class PendingWrites implements View {
                 earlier.add(lastWriters.get(subjectOf(edit)));
             }
         }
+        if (freesAName(command)) {
+            earlier.addAll(sinceBarrier.get(warehouseOf(command)));
+        }
         earlier.remove(null);
         return earlier;
     }
 
     void add(Pending pending) {
         Command command = pending.command();
+        if (freesAName(command)) {
+            sinceBarrier.removeAll(warehouseOf(command));
+        }
+        sinceBarrier.put(warehouseOf(command), pending);
         for (Edit edit : command.edits()) {
             Range<Key> range = rangeOf(edit);
             if (range != null) {
@@ -85,6 +100,7 @@ final class PendingWrites implements View {
     /** Call it once the store has the command. */
     void remove(Pending applied) {
         Command command = applied.command();
+        sinceBarrier.remove(warehouseOf(command), applied);
         for (Edit edit : command.edits()) {
             Range<Key> range = rangeOf(edit);
             if (range != null) {
@@ -145,6 +161,27 @@ final class PendingWrites implements View {
         } else {
             rows.subRangeMap(range).asMapOfRanges().values().forEach(write -> writers.add(write.writer));
         }
+    }
+
+    private static boolean freesAName(Command command) {
+        return command.edits().stream()
+                .anyMatch(edit -> edit instanceof Edit.Delete(byte[] key)
+                        && key[isInWarehouse(key) ? KeyTag.WAREHOUSE_PREFIX_BYTES : 0] == KeyTag.NAME.value());
+    }
+
+    /** A client's change always requires a name, which lies in its warehouse. The first is 0. */
+    private static long warehouseOf(Command command) {
+        for (Condition condition : command.conditions()) {
+            byte[] key = rangeOf(condition).lowerEndpoint().bytes;
+            if (isInWarehouse(key)) {
+                return ByteBuffer.wrap(key).getLong(1);
+            }
+        }
+        return 0;
+    }
+
+    private static boolean isInWarehouse(byte[] key) {
+        return key.length > KeyTag.WAREHOUSE_PREFIX_BYTES && key[0] == KeyTag.IN_WAREHOUSE.value();
     }
 
     /** A table's id for all of its rows and notes, the key of any other note, and otherwise null. */

@@ -1,5 +1,6 @@
 package io.waybill.ledger.raft;
 
+import static com.google.common.base.Preconditions.checkState;
 import static io.waybill.ledger.raft.TestCluster.await;
 import static io.waybill.ledger.raft.TestCluster.bytes;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -70,7 +71,7 @@ class PromotionTest {
         east = new TestCluster(root.resolve("east"), 1, time);
         east.tuning = config -> config.archive(new ArchiveConfig(archive, RETENTION));
         west = new TestCluster(root.resolve("west"), 1, time);
-        west.tuning = config -> config.origin(east.marks);
+        west.tuning = config -> config.origin(east.marks, archive);
         east.startAll();
         write("first");
         replicate();
@@ -160,11 +161,29 @@ class PromotionTest {
     }
 
     @Test
+    void whatTheReplicaLacksIsReadFromTheOldRegionIfThatAnswers() {
+        write("uncopied");
+        east.stop("n1");
+        List<Promotion.Loss> asked = new ArrayList<>();
+        assertThatThrownBy(() -> promotion().run(Fencing.IF_STOPPED, false, it -> {
+                    asked.add(it);
+                    checkState(asked.size() < 2, "It dies after its fence");
+                }))
+                .hasMessage("It dies after its fence");
+
+        Promotion.Loss loss = promote(Fencing.IF_STOPPED, false);
+
+        assertThat(loss.knownEndMillis()).isEmpty();
+        assertThat(loss.successors()).isEmpty();
+        assertThat(west.startAll().node("n1").rows().get(bytes("uncopied"))).isNotNull();
+    }
+
+    @Test
     void anOriginThatIsTheReplicaItselfOrAnotherBucketFencesNobody() {
-        west.tuning = config -> config.origin(west.marks);
+        west.tuning = config -> config.origin(west.marks, null);
         assertThatThrownBy(() -> promote(Fencing.EVEN_IF_RUNNING, false)).hasMessageContaining("the replica itself");
 
-        west.tuning = config -> config.origin(new MemoryMarks());
+        west.tuning = config -> config.origin(new MemoryMarks(), null);
         assertThatThrownBy(() -> promote(Fencing.EVEN_IF_RUNNING, false)).hasMessageContaining("has left no marks");
     }
 

@@ -64,6 +64,22 @@ class BacklogTest {
     }
 
     @Test
+    void aCommandThatFreesANameWaitsForAllBeforeItInItsWarehouse() {
+        Backlog backlog = backlogOf(Replica.inMemory());
+        Stream.of(
+                        command(List.of(new Condition.Absent(nameIn(1, "a"))), put(rowOf(1, "head"))),
+                        drop(1, "b"),
+                        drop(1, "c"),
+                        drop(2, "b"))
+                .forEach(command -> backlog.decide(entryOf(command)));
+
+        arrived.stream().skip(1).forEach(backlog::release);
+        backlog.apply();
+
+        assertThat(backlog.pending()).containsExactlyElementsOf(arrived.subList(0, 3));
+    }
+
+    @Test
     void aDamagedFileOfPendingCommandsIsRefused() throws IOException {
         Backlog backlog = backlogOf(Replica.inMemory());
         backlog.decide(entryOf(command(List.of(), put(bytes("row")))));
@@ -162,6 +178,20 @@ class BacklogTest {
 
     private static Command command(List<Condition> conditions, Edit... edits) {
         return new Command(null, conditions, List.of(edits));
+    }
+
+    private static Command drop(long warehouse, String name) {
+        return command(
+                List.of(new Condition.Absent(nameIn(warehouse, name))), new Edit.Delete(nameIn(warehouse, name)));
+    }
+
+    private static byte[] nameIn(long warehouse, String name) {
+        return KeyTag.IN_WAREHOUSE
+                .key()
+                .fixed(warehouse)
+                .tag(KeyTag.NAME.value())
+                .text(name)
+                .pack();
     }
 
     private static Edit put(byte[] key) {

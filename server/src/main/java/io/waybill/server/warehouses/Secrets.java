@@ -89,6 +89,7 @@ public final class Secrets {
     }
 
     public String encrypt(String secret) {
+        checkArgument(!keys.isEmpty(), "Secrets are stored encrypted, which needs the setting 'secrets.keys'");
         JWEObject sealed = new JWEObject(
                 new JWEHeader.Builder(JWEAlgorithm.DIR, EncryptionMethod.A256GCM)
                         .keyID(keys.firstEntry().getKey())

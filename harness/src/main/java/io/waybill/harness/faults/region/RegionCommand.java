@@ -5,6 +5,8 @@ import io.waybill.cli.Arguments;
 import io.waybill.cli.ClusterPlan;
 import io.waybill.cli.Failure;
 import io.waybill.cli.LocalCluster;
+import io.waybill.harness.bench.setup.AgedKeys;
+import io.waybill.harness.bench.setup.KeyStock;
 import io.waybill.harness.faults.region.RegionRecord.Commit;
 import io.waybill.harness.faults.region.RegionRecord.GivenUp;
 import java.io.IOException;
@@ -23,6 +25,7 @@ import picocli.CommandLine.Option;
         description = "Lose a region under load, promote its standby, and check what the clients recorded.")
 public final class RegionCommand implements Callable<Integer> {
     private static final Duration TIME_TO_SERVE = Duration.ofMinutes(1);
+    private static final int TABLES_OF_OLD_KEYS = 30_000;
     private static final int MOST_SHOWN = 20;
 
     @Option(names = "--rate", converter = Arguments.Positive.class, description = "Commits a second, over 80 tables.")
@@ -44,6 +47,12 @@ public final class RegionCommand implements Callable<Integer> {
     @Option(names = "--old-region", description = "What becomes of it: ${COMPLETION-CANDIDATES}.")
     RegionLoss.Kind kind = RegionLoss.Kind.LOST;
 
+    @Option(names = "--nodes", converter = Arguments.Positive.class, description = "In each region.")
+    int nodes = 3;
+
+    @Option(names = "--keys", converter = Arguments.NotNegative.class, description = "Older keys in the stores.")
+    int keys;
+
     @Option(names = "--seed", description = "Draws the commits and the lags.")
     long seed = 1;
 
@@ -54,9 +63,13 @@ public final class RegionCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         Path dir = Files.createTempDirectory("waybill-region-");
         System.out.println("The regions are in " + dir + ", which is deleted if all goes well.");
+        ClusterPlan east = plan(dir, "east", 0);
+        if (keys > 0) {
+            new KeyStock(new AgedKeys("yesterday", keys, System.currentTimeMillis(), TABLES_OF_OLD_KEYS))
+                    .load(east.build(), System.out::println);
+        }
         RegionLoss.Result result;
-        try (Regions regions =
-                new Regions(plan(dir, "east", 0), plan(dir, "west", 1), List.copyOf(Clients.BUCKETS.values()))) {
+        try (Regions regions = new Regions(east, plan(dir, "west", 1), List.copyOf(Clients.BUCKETS.values()))) {
             result = new RegionLoss(regions, System.out::println)
                     .inflict(
                             kind,
@@ -84,7 +97,7 @@ public final class RegionCommand implements Callable<Integer> {
     }
 
     private ClusterPlan plan(Path dir, String name, int block) {
-        ClusterPlan plan = LocalCluster.in(dir.resolve(name)).jvmOptions("-Xmx1g");
+        ClusterPlan plan = LocalCluster.in(dir.resolve(name)).nodes(nodes).jvmOptions("-Xmx1g");
         return port == 0 ? plan : plan.port(port + 100 * block);
     }
 

@@ -34,10 +34,10 @@ public final class Regions implements AutoCloseable {
     private @Nullable Copier copier;
 
     /** Starts the east, the west's storage and the standby. The west's buckets have other names. */
-    public Regions(ClusterPlan eastern, ClusterPlan western, List<String> buckets) {
-        this.buckets = buckets;
+    public Regions(ClusterPlan eastern, ClusterPlan western, List<String> warehouses) {
+        this.buckets = Stream.concat(warehouses.stream(), Stream.of(ARCHIVE)).toList();
         east = eastern.config("archive.location", "s3://" + ARCHIVE).start();
-        western.config("archive.location", "s3://" + ARCHIVE + REPLICA);
+        western.config("archive.location", "s3://" + ARCHIVE);
         buckets.forEach(bucket -> western.config("storage.s3.access-points." + bucket, bucket + REPLICA));
         east.storageProperties().forEach((name, value) -> western.config("standby.origin." + name, value));
         west = western.build();
@@ -70,8 +70,7 @@ public final class Regions implements AutoCloseable {
         copier = new Copier(
                 east.storageProperties(),
                 west.storageProperties(),
-                Stream.concat(buckets.stream(), Stream.of(ARCHIVE))
-                        .collect(Collectors.toMap(bucket -> bucket, bucket -> bucket + REPLICA)),
+                buckets.stream().collect(Collectors.toMap(bucket -> bucket, bucket -> bucket + REPLICA)),
                 lag);
     }
 
@@ -112,9 +111,8 @@ public final class Regions implements AutoCloseable {
         west.storageProperties()
                 .forEach((name, value) -> plan.config("storage." + name, value).config("client." + name, value));
         buckets.forEach(bucket -> plan.config("storage.s3.access-points." + bucket, bucket + REPLICA));
-        LocalCluster drill = plan.nodes(1)
-                .config("archive.location", "s3://" + ARCHIVE + REPLICA)
-                .build();
+        LocalCluster drill =
+                plan.nodes(1).config("archive.location", "s3://" + ARCHIVE).build();
         run(
                 "drill",
                 Stream.of(

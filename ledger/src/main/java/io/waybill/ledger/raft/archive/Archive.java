@@ -7,7 +7,9 @@ import io.waybill.ledger.Unpacker;
 import io.waybill.ledger.raft.MarkStore;
 import io.waybill.ledger.raft.archive.Piece.Checkpoint;
 import io.waybill.ledger.raft.archive.Piece.Segment;
+import io.waybill.ledger.raft.flow.PackedRounds;
 import io.waybill.ledger.raft.guard.Marks;
+import io.waybill.ledger.store.Entry;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -87,6 +89,19 @@ record Archive(MarkStore storage, String cluster) {
                 .flatMap(folder -> segmentsIn(folder).stream())
                 .filter(it -> it.last().getIndex() > after && it.last().getIndex() <= last)
                 .toList();
+    }
+
+    List<List<Entry>> roundsOf(Segment segment) {
+        List<List<Entry>> rounds = new ArrayList<>();
+        long index = segment.after().getIndex();
+        for (byte[] round : new Unpacker(read(segment.name())).untilEnd(Unpacker::bytes)) {
+            index++;
+            if (round.length > 0) {
+                rounds.add(PackedRounds.commands(index, round));
+            }
+        }
+        checkState(index == segment.last().getIndex(), "%s ends with entry %s", path(segment.name()), index);
+        return rounds;
     }
 
     List<StoredFile> filesOf(Checkpoint checkpoint) {

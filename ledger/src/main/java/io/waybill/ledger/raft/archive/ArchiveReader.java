@@ -1,13 +1,9 @@
 package io.waybill.ledger.raft.archive;
 
-import static com.google.common.base.Preconditions.checkState;
-
 import com.alipay.sofa.jraft.entity.LogId;
 import com.google.common.util.concurrent.RateLimiter;
-import io.waybill.ledger.Unpacker;
 import io.waybill.ledger.raft.archive.Piece.Checkpoint;
 import io.waybill.ledger.raft.archive.Piece.Segment;
-import io.waybill.ledger.raft.flow.PackedRounds;
 import io.waybill.ledger.store.Entry;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -15,7 +11,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -60,7 +55,7 @@ final class ArchiveReader {
     void showLater(List<Segment> segments, long index, Consumer<Entry> visitor) {
         Function<Segment, List<List<Entry>>> readable = segment -> {
             try {
-                return roundsOf(segment);
+                return archive.roundsOf(segment);
             } catch (DamagedArchiveException e) {
                 progress.accept(e.getMessage() + ". The report of what is lost leaves its commits out.");
                 return List.of();
@@ -78,19 +73,6 @@ final class ArchiveReader {
                         .flatMap(List::stream)
                         .filter(entry -> entry.command().hasRemaining())
                         .forEach(visitor));
-    }
-
-    List<List<Entry>> roundsOf(Segment segment) {
-        List<List<Entry>> rounds = new ArrayList<>();
-        long index = segment.after().getIndex();
-        for (byte[] round : new Unpacker(archive.read(segment.name())).untilEnd(Unpacker::bytes)) {
-            index++;
-            if (round.length > 0) {
-                rounds.add(PackedRounds.commands(index, round));
-            }
-        }
-        checkState(index == segment.last().getIndex(), "%s ends with entry %s", archive.path(segment.name()), index);
-        return rounds;
     }
 
     <T, R> void readEach(String step, List<T> items, Function<T, R> read, BiConsumer<T, R> use) {

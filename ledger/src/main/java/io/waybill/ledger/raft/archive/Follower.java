@@ -13,12 +13,14 @@ import io.waybill.ledger.store.Store;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 
 /**
  * Feeds a {@link Backlog} from a replica of one cluster's archive, whose pieces arrive late and in any order. It changes
@@ -31,6 +33,8 @@ public final class Follower {
     private final Archive archive;
     private final Store store;
     private final Backlog backlog;
+    private Archive original;
+    private List<?> savedProgress = List.of();
     private volatile LogId last;
 
     /** Where a follower begins. */
@@ -51,7 +55,7 @@ public final class Follower {
         public static Optional<Start> savedIn(Path directory, MarkStore storage) {
             return SavedState.newestIn(directory)
                     .map(state -> new Start(
-                            new Archive(storage, state.cluster()), state.last(), state::copyTo, state::loadInto));
+                            new Archive(storage, state.cluster()), state.last(), state::linkInto, state::loadInto));
         }
 
         /** At the newest checkpoint that has arrived whole, of the cluster that nothing has replaced. */
@@ -85,6 +89,7 @@ public final class Follower {
 
     private Follower(Archive archive, Store store, Backlog backlog, LogId last) {
         this.archive = archive;
+        this.original = archive;
         this.store = store;
         this.backlog = backlog;
         this.last = last;
@@ -98,24 +103,38 @@ public final class Follower {
         return backlog;
     }
 
-    /** Decides the next few segments, and returns whether the replica had any. */
+    /** From now on it reads what the replica lacks from the archive of which that is a copy, if some storage has that. */
+    public void completeFrom(MarkStore storage) {
+        Archive candidate = new Archive(storage, cluster());
+        if (candidate.isRegistered()) {
+            original = candidate;
+        }
+    }
+
+    /** Decides the next few segments, and returns whether there may have been more by then. */
     public boolean advance() {
-        List<Segment> listed = nearbySegments();
+        long folder = Segment.folderOf(last.getIndex());
+        List<Segment> copied = nearbySegments(archive);
+        List<Segment> listed = original.equals(archive)
+                ? copied
+                : Stream.concat(copied.stream(), nearbySegments(original).stream())
+                        .toList();
         List<Segment> chain = new ArrayList<>();
         for (Optional<Segment> next = successorOf(last, listed);
                 next.isPresent() && chain.size() < ArchiveReader.READS_AT_ONCE;
                 next = successorOf(chain.getLast().last(), listed)) {
             chain.add(next.get());
         }
-        var segments = chain.iterator();
+        Iterator<Segment> segments = chain.iterator();
         chain.stream()
                 .gather(Gatherers.mapConcurrent(
-                        ArchiveReader.READS_AT_ONCE, new ArchiveReader(archive, _ -> {})::roundsOf))
+                        ArchiveReader.READS_AT_ONCE,
+                        segment -> (copied.contains(segment) ? archive : original).roundsOf(segment)))
                 .forEachOrdered(rounds -> {
                     rounds.forEach(backlog::decide);
                     last = segments.next().last();
                 });
-        return !chain.isEmpty();
+        return chain.size() == ArchiveReader.READS_AT_ONCE || Segment.folderOf(last.getIndex()) > folder;
     }
 
     /** Whether it must begin again, because its cluster has a successor, or the archive has gone on without it. */
@@ -141,16 +160,20 @@ public final class Follower {
 
     /** Shows the commands that the replica has past a gap, each once. Their verdicts are unknown. */
     public void showLater(Consumer<String> progress, Consumer<Entry> visitor) {
-        List<Segment> later = archive.segmentsFrom(last.getIndex(), last.getIndex()).stream()
+        List<Segment> later = original.segmentsFrom(last.getIndex(), last.getIndex()).stream()
                 .filter(it -> it.last().compareTo(last) > 0)
                 .toList();
-        new ArchiveReader(archive, progress).showLater(later, last.getIndex(), visitor);
+        new ArchiveReader(original, progress).showLater(later, last.getIndex(), visitor);
     }
 
-    /** Applies what it can, and adds a state to a directory, from which this or another process can start. */
+    /** Applies what it can, and unless nothing has changed adds a state to a directory, from which this or another process can start. */
     public void save(Path saved) {
         backlog.apply();
-        SavedState.add(saved, cluster(), last, store, backlog);
+        List<?> progress = List.of(last, backlog.pending().size());
+        if (!progress.equals(savedProgress)) {
+            SavedState.add(saved, cluster(), last, store, backlog);
+            savedProgress = progress;
+        }
     }
 
     /** The archive goes on from a new checkpoint after a long outage, and after all disks have gone back. */
@@ -158,7 +181,7 @@ public final class Follower {
         Checkpoint newest = Iterables.getLast(archive.checkpoints(), null);
         if (newest == null
                 || newest.last().compareTo(last) <= 0
-                || successorOf(last, nearbySegments()).isPresent()) {
+                || successorOf(last, nearbySegments(archive)).isPresent()) {
             return false;
         }
         long index = newest.last().getIndex();
@@ -169,10 +192,10 @@ public final class Follower {
     }
 
     /** No segment is longer than a folder, so the next ends in one of two. */
-    private List<Segment> nearbySegments() {
+    private List<Segment> nearbySegments(Archive source) {
         long folder = Segment.folderOf(last.getIndex());
-        List<Segment> listed = new ArrayList<>(archive.segmentsIn(folder));
-        listed.addAll(archive.segmentsIn(folder + 1));
+        List<Segment> listed = new ArrayList<>(source.segmentsIn(folder));
+        listed.addAll(source.segmentsIn(folder + 1));
         return listed;
     }
 

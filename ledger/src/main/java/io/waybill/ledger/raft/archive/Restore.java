@@ -198,7 +198,7 @@ public final class Restore {
         List<Segment> rest = chain.segments().stream()
                 .filter(segment -> segment.last().getIndex() > store.appliedIndex())
                 .toList();
-        reader.readEach("Replaying the log", rest, reader::roundsOf, (_, rounds) -> {
+        reader.readEach("Replaying the log", rest, archive::roundsOf, (_, rounds) -> {
             List<Entry> write = new ArrayList<>();
             for (List<Entry> round : rounds) {
                 if (round.getFirst().timeMillis() > untilMillis) {

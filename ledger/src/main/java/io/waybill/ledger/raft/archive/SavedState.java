@@ -55,16 +55,15 @@ record SavedState(Path directory, long serial, String cluster, LogId last, long 
         }
     }
 
-    /** Copies the checkpoint into an empty directory, by hard links if that is on the same file system. */
-    void copyTo(Path target) {
+    /** Links the checkpoint's files into an empty directory on the same file system. */
+    void linkInto(Path target) {
         try {
-            boolean links = Files.getFileStore(directory).equals(Files.getFileStore(target));
             for (Path file : MoreFiles.listFiles(directory.resolve(STORE))) {
-                Path copy = target.resolve(file.getFileName());
-                var _ = links ? Files.createLink(copy, file) : Files.copy(file, copy);
+                Files.createLink(target.resolve(file.getFileName()), file);
             }
         } catch (IOException e) {
-            throw new UncheckedIOException("Cannot copy the standby's state from " + directory + ": " + e, e);
+            throw new UncheckedIOException(
+                    "Cannot link the standby's state, which must be on the same file system: " + e, e);
         }
     }
 
