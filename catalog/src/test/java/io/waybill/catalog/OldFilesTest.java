@@ -8,6 +8,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.waybill.catalog.names.Names;
 import io.waybill.catalog.upkeep.Chore;
+import io.waybill.ledger.Command;
+import io.waybill.ledger.ForwardingLedger;
+import io.waybill.ledger.Verdict;
 import io.waybill.tables.commit.fileguard.Census;
 import io.waybill.tables.state.Lineage;
 import io.waybill.tables.state.Overlay;
@@ -22,6 +25,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -213,6 +217,26 @@ class OldFilesTest extends OnOneTable {
         }
 
         assertThat(append(old, "main").status()).isEqualTo(422);
+    }
+
+    @Test
+    void aCommitDoesNotWaitForTheLogToTakeItsCensus() {
+        lands(old, "main");
+        catalog.advance(Duration.ofHours(26));
+        List<Command> censuses = new CopyOnWriteArrayList<>();
+        catalog.owner = catalog.newNode(new ForwardingLedger(catalog.ledger) {
+            @Override
+            public CompletableFuture<Verdict> propose(Command command) {
+                return command.claim() == null && censuses.add(command)
+                        ? new CompletableFuture<>()
+                        : super.propose(command);
+            }
+        });
+
+        assertThat(CompletableFuture.runAsync(() -> lands(file(table), "main"))).succeedsWithin(Duration.ofMinutes(1));
+
+        assertThat(append(old, "main").status()).isEqualTo(422);
+        assertThat(censuses).hasSize(1);
     }
 
     @Test

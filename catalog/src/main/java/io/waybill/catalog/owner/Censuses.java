@@ -4,10 +4,11 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.waybill.catalog.Platform;
 import io.waybill.catalog.Waits;
-import io.waybill.ledger.Ledger;
+import io.waybill.ledger.Edit;
 import io.waybill.tables.commit.Addition;
 import io.waybill.tables.commit.fileguard.Census;
 import io.waybill.tables.commit.fileguard.CensusTaker;
+import io.waybill.tables.files.Parallel;
 import io.waybill.tables.files.StorageException;
 import io.waybill.tables.manifest.LargeTables;
 import io.waybill.tables.manifest.Manifests;
@@ -23,7 +24,6 @@ import java.util.concurrent.Semaphore;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.apache.iceberg.SnapshotRef;
-import org.jspecify.annotations.Nullable;
 
 /** When this node takes a {@link Census}: one at a time for a table, however many commits lack it. */
 public final class Censuses {
@@ -42,7 +42,7 @@ public final class Censuses {
     private static final int MAX_LOSSES = 10_000;
 
     private final Semaphore large = new Semaphore(LARGE_AT_ONCE, true);
-    private final Ledger ledger;
+    private final EarlyCensuses ledger;
     private final Manifests manifests;
     private final Platform platform;
     private final LongFunction<Draft> tables;
@@ -61,7 +61,7 @@ public final class Censuses {
 
     private record Counted(long tableId, long snapshotId) {}
 
-    Censuses(Ledger ledger, Manifests manifests, Platform platform, LongFunction<Draft> tables) {
+    Censuses(EarlyCensuses ledger, Manifests manifests, Platform platform, LongFunction<Draft> tables) {
         this.ledger = ledger;
         this.manifests = manifests;
         this.platform = platform;
@@ -107,7 +107,7 @@ public final class Censuses {
         }
         if (renewalMillis(table) < table.nowMillis()) {
             renewedAtMillis.put(tableId, table.nowMillis());
-            alone(tableId, () -> take(table, head));
+            alone(tableId, () -> Parallel.await(take(table, head)));
         }
     }
 
@@ -143,18 +143,19 @@ public final class Censuses {
                 if (whole) {
                     requireLossBack(table, snapshotId);
                 }
-                take(table, snapshotId);
+                var _ = take(table, snapshotId);
             }
         });
     }
 
-    private void take(Draft table, long snapshotId) {
-        String lost = Reservation.<@Nullable String>apart(() -> {
+    /** Drafts see it at once. The result completes when the log has it. */
+    private CompletableFuture<?> take(Draft table, long snapshotId) {
+        return Reservation.apart(() -> {
             CensusTaker taker = taker(table);
-            taker.take(snapshotId);
-            return taker.lost();
+            List<Edit.Note> notes = taker.take(snapshotId);
+            losses.asMap().compute(new Counted(table.tableId(), snapshotId), (_, _) -> taker.lost());
+            return notes.isEmpty() ? CompletableFuture.completedFuture(null) : ledger.store(notes);
         });
-        losses.asMap().compute(new Counted(table.tableId(), snapshotId), (_, _) -> lost);
     }
 
     private void requireLossBack(Draft table, long snapshotId) {

@@ -86,9 +86,10 @@ public final class Pipeline {
         this.platform = platform;
         this.waits = new Waits(platform);
         this.inFlight = new InFlightCommits(ledger);
-        this.lanes = new Lanes(ledger, waits, warehouse.caches(), cacheBytes);
+        EarlyCensuses withCensuses = new EarlyCensuses(ledger);
+        this.lanes = new Lanes(withCensuses, waits, warehouse.caches(), cacheBytes);
         this.locks = new TableLocks(waits);
-        this.censuses = new Censuses(ledger, manifests, platform, this::preview);
+        this.censuses = new Censuses(withCensuses, manifests, platform, this::preview);
     }
 
     public Standby standby(WorkingMemory memory) {

@@ -13,6 +13,7 @@ import io.waybill.tables.state.Ancestry.Place;
 import io.waybill.tables.state.Draft;
 import io.waybill.tables.state.Lineage;
 import io.waybill.tables.state.RowKind;
+import io.waybill.tables.state.SnapshotInfo;
 import io.waybill.tables.state.Superseded;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -138,7 +139,12 @@ public record Census(
         Lineage before = new Lineage(table.tableId(), table.rows().before());
         long id = headId;
         while (!before.retains(id)) {
-            id = requireNonNull(requireNonNull(table.snapshot(id)).parentId());
+            SnapshotInfo added = table.snapshot(id);
+            if (added == null || added.parentId() == null) {
+                // Rows move on under a draft, and another node has just expired the head.
+                throw new Superseded();
+            }
+            id = added.parentId();
         }
         return new Missing(table.tableId(), id, whole);
     }

@@ -47,6 +47,7 @@ public final class CensusTaker {
     private final Ledger ledger;
     private final Semaphore large;
     private final List<Integer> parts = new ArrayList<>();
+    private final List<Edit.Note> last = new ArrayList<>();
     private final List<ImmutableLongArray> unstored = new ArrayList<>();
 
     /** A part has twice as many, so the two take at most three eighths of a node's working memory. */
@@ -66,12 +67,15 @@ public final class CensusTaker {
         this.large = large;
     }
 
-    /** Does nothing if the table no longer has the snapshot. */
-    public void take(long snapshotId) {
+    /**
+     * Returns its last notes, for the caller to store in one command. Those are all that a small table has. There are none if the
+     * table no longer has the snapshot.
+     */
+    public List<Edit.Note> take(long snapshotId) {
         Lineage lineage = table.lineage();
         Lineage.Landed landed = lineage.landed(snapshotId);
         if (landed == null || !landed.retained()) {
-            return;
+            return List.of();
         }
         SnapshotInfo snapshot = lineage.snapshot(snapshotId);
         if (snapshot != null) {
@@ -89,7 +93,8 @@ public final class CensusTaker {
         boolean whole = lost == null;
         Census census =
                 new Census(id, snapshotId, stamp, table.lastSerial(), childless, table.nowMillis(), whole, parts);
-        store(List.of(census.listing(lineage, table.nowMillis())));
+        last.add(census.listing(lineage, table.nowMillis()));
+        return last;
     }
 
     /** A snapshot's files never change, so a table at rest costs storage nothing. */
@@ -99,7 +104,7 @@ public final class CensusTaker {
             for (List<Integer> some :
                     Lists.partition(IntStream.range(0, notes).boxed().toList(), NOTES_PER_COMMAND)) {
                 store(some.stream()
-                        .<Edit>map(note -> new Edit.Note(
+                        .map(note -> new Edit.Note(
                                 Census.key(table.tableId(), id, part, note), earlier.note(table.lineage(), part, note)))
                         .toList());
             }
@@ -255,8 +260,8 @@ public final class CensusTaker {
                 .toList();
         unstored.forEach(hashes -> hashes.forEach(
                 hash -> notes.get(Census.noteOf(hash, notes.size())).fixed(hash)));
-        List<Edit> edits = IntStream.range(0, notes.size())
-                .<Edit>mapToObj(note -> new Edit.Note(
+        List<Edit.Note> edits = IntStream.range(0, notes.size())
+                .mapToObj(note -> new Edit.Note(
                         Census.key(table.tableId(), id, parts.size(), note),
                         notes.get(note).pack()))
                 .toList();
@@ -267,7 +272,11 @@ public final class CensusTaker {
     }
 
     /** Without a condition: what a snapshot has never changes, and notes lapse by themselves. */
-    private void store(List<Edit> notes) {
-        Parallel.await(ledger.propose(new Command(null, List.of(), notes)));
+    private void store(List<Edit.Note> notes) {
+        if (!last.isEmpty()) {
+            Parallel.await(ledger.propose(new Command(null, List.of(), List.copyOf(last))));
+            last.clear();
+        }
+        last.addAll(notes);
     }
 }
