@@ -52,6 +52,7 @@ final class Database implements Backend, AutoCloseable {
     private final int[] familyIds;
     private final WriteOptions unlogged = new WriteOptions().setDisableWAL(true);
     private final Reader newest = new Reader(new ReadOptions());
+    private final FlushSchedule flushes = new FlushSchedule(System.nanoTime());
     private volatile boolean scansCancelled;
 
     private Database(Path directory, RocksDB db, List<ColumnFamilyHandle> handles) {
@@ -105,6 +106,9 @@ final class Database implements Backend, AutoCloseable {
         List<Change> byKey = withRangesByKey(compacted);
         try (WriteBatch encoded = WriteBatches.encode(compacted, space -> familyIds[space.ordinal()])) {
             db.write(unlogged, encoded);
+            if (flushes.isDueAfter(encoded.getDataSize(), System.nanoTime())) {
+                flush(false);
+            }
         } catch (RocksDBException e) {
             throw Disk.failure(directory, e);
         }
@@ -158,8 +162,12 @@ final class Database implements Backend, AutoCloseable {
     }
 
     void flush() {
-        try (FlushOptions waiting = new FlushOptions().setWaitForFlush(true)) {
-            run(() -> db.flush(waiting, List.copyOf(families.values())));
+        flush(true);
+    }
+
+    private void flush(boolean waits) {
+        try (FlushOptions options = new FlushOptions().setWaitForFlush(waits).setAllowWriteStall(!waits)) {
+            run(() -> db.flush(options, List.copyOf(families.values())));
         }
     }
 
