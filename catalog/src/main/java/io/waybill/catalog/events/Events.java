@@ -77,8 +77,7 @@ public final class Events {
             }
             return reply(follow(EventQuery.parse(warehouse, parameters), access, abandoned), warehouse);
         } catch (Refusal refusal) {
-            Reply reply = Reply.error(refusal.problem(), refusal.reason());
-            return refusal.problem() == Problem.OVERLOADED ? reply.with("Retry-After", 1) : reply;
+            return Reply.error(refusal.problem(), refusal.reason());
         } finally {
             followers.release(admitted ? 1 : 0);
         }

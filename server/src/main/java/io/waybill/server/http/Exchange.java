@@ -10,6 +10,7 @@ import io.waybill.catalog.Principal;
 import io.waybill.catalog.Reply;
 import io.waybill.ledger.UnavailableException;
 import io.waybill.protocol.Problem;
+import io.waybill.server.scheduler.Overflow;
 import io.waybill.tables.memory.Content;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,7 +18,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,18 +35,19 @@ final class Exchange {
             Reply.error(Problem.INTERNAL, "The node failed to handle the request; its log says why");
 
     private static final byte[] NO_BODY = {};
-    private static final int LONGEST_AWAY_SECONDS = 8;
 
     private final Context loop = Vertx.currentContext();
     private final HttpServerRequest request;
     private final BufferLimiter.Share share;
     private final Gate gate;
     private final LoopLag lag;
+    private final Overflow overflow;
     private final List<byte[]> body = new ArrayList<>(1);
     private @Nullable Buffer piece;
     private long received;
 
-    Exchange(HttpServerRequest request, BufferLimiter buffers, Gate gate, LoopLag lag) {
+    Exchange(HttpServerRequest request, BufferLimiter buffers, Gate gate, LoopLag lag, Overflow overflow) {
+        this.overflow = overflow;
         this.lag = lag;
         this.request = request;
         this.share = buffers.new Share();
@@ -154,7 +155,7 @@ final class Exchange {
 
     private void answer(Route route, Call call) {
         var _ = failing(() -> route.handler().apply(call)).handle((answer, cause) -> {
-            Reply reply = finish(route, call, cause == null ? answer : failure(route, cause));
+            Reply reply = overflow.appoint(finish(route, call, cause == null ? answer : failure(route, cause)));
             // Even on the loop it goes behind the other loads of its read index, since writes are cheaper in a row.
             loop.runOnContext(_ -> new ReplyWriter(request, reply).send(share::release));
             return null;
@@ -224,18 +225,14 @@ final class Exchange {
     }
 
     /** The rest of a rejected body is read and dropped: a client that is still writing would not see the reply. */
-    private void reject(Reply reply) {
+    private void reject(Reply refusal) {
+        Reply reply = overflow.appoint(refusal);
         stopReceiving();
         if (expectsContinue(request)) {
             hangUp(request, reply);
         } else {
             new ReplyWriter(request, reply).send(() -> {});
         }
-    }
-
-    /** Spreads the returns of a crowd whose size is not known. */
-    static Reply sendAway(Reply refusal) {
-        return refusal.with("Retry-After", ThreadLocalRandom.current().nextInt(1, LONGEST_AWAY_SECONDS + 1));
     }
 
     private static boolean expectsContinue(HttpServerRequest request) {

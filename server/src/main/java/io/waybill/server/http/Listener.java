@@ -16,6 +16,7 @@ import io.vertx.core.net.impl.ConnectionBase;
 import io.waybill.catalog.Reply;
 import io.waybill.protocol.Headers;
 import io.waybill.protocol.Problem;
+import io.waybill.server.scheduler.Overflow;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -36,6 +37,7 @@ public final class Listener {
     private final Routes routes;
     private final Gate gate;
     private final Limits limits;
+    private final Overflow overflow;
     private final LongAdder sent = new LongAdder();
     private volatile IntConsumer statuses = _ -> {};
     private volatile boolean draining;
@@ -52,6 +54,7 @@ public final class Listener {
         this.routes = new Routes(routes);
         this.gate = gate;
         this.limits = limits;
+        this.overflow = new Overflow(limits.threads());
         this.connections =
                 new ConnectionLimiter(limits.connections(), limits.patience().multipliedBy(IDLE_IN_PATIENCES));
     }
@@ -112,7 +115,7 @@ public final class Listener {
         boolean isOneTooMany = !connections.admits(request.connection());
         // A load balancer whose check was refused would take the node for sick, and send all its requests again.
         if (isOneTooMany && isApi) {
-            Exchange.hangUp(request, Exchange.sendAway(CROWDED));
+            Exchange.hangUp(request, overflow.appoint(CROWDED));
             return;
         }
         if (draining || isOneTooMany || LoopChooser.shouldMove(((ConnectionBase) request.connection()).channel())) {
@@ -123,7 +126,7 @@ public final class Listener {
             request.headers().set(Headers.SPENT, Long.toString(waited.toMillis()));
         }
         request.response().putHeader(Headers.NODE, node);
-        new Exchange(request, limits.buffers(), gate, lag).begin(routes);
+        new Exchange(request, limits.buffers(), gate, lag, overflow).begin(routes);
     }
 
     private static void malformed(HttpServerRequest request) {

@@ -44,10 +44,6 @@ public final class Rejection extends RuntimeException {
         if (cluster != null) {
             reply = reply.with(Headers.CLUSTER, cluster);
         }
-        return switch (problem) {
-            case OVERLOADED -> reply.with("Retry-After", 1);
-            case NOT_AUTHORIZED -> reply.with("WWW-Authenticate", "Bearer");
-            default -> reply;
-        };
+        return problem == Problem.NOT_AUTHORIZED ? reply.with("WWW-Authenticate", "Bearer") : reply;
     }
 }

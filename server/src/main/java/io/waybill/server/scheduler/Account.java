@@ -15,10 +15,22 @@ final class Account {
     private static final Kind[] KINDS = Kind.values();
 
     /** The returns a second that are booked for a line which is served next to nothing, such as a cold node's. */
-    private static final double FEWEST_RETURNS_PER_CORE = 100;
+    static final double FEWEST_RETURNS_PER_CORE = 100;
 
     /** A principal is lighter than another if it costs less than this part of what that one does. */
     private static final double LIGHTER = 0.8;
+
+    /**
+     * One that keeps up goes before one that is far behind, until it costs this many times as much. Costs are only estimates,
+     * and a wait does more harm to a client that would have had none.
+     */
+    private static final double HEAVIER_BUT_KEEPING_UP = 3;
+
+    private static final int FAR_BEHIND = 4;
+    private static final int LONG_BACKLOG_PER_CORE = 128;
+
+    /** More than a pause explains. It shows that a principal is behind, and a line's pace. */
+    private static final long LONG_WAIT = 300 * Time.MILLI;
 
     private static final long HARMFUL_WAIT = 10 * Time.MILLI;
 
@@ -56,6 +68,7 @@ final class Account {
     private final int cores;
     private long lastFlowTag;
     private long blamedAt;
+    private long behindAt;
 
     Account(String name, int cores, long now) {
         allowance = new Allowance(cores);
@@ -149,23 +162,43 @@ final class Account {
      * Returns the longest wait of a request that is part of a write, or 0 if its backlog only harms others.
      *
      * @param heaviest is to blame for the waits of a lighter one
+     * @param mostBehind is to blame for the waits of one that keeps up
      */
-    long sweep(long now, Account heaviest, int mostEarly, Consumer<Ticket> refuse) {
+    long sweep(long now, Account heaviest, Account mostBehind, int mostEarly, Consumer<Ticket> refuse) {
         long longest = 0;
         blamedAt = now - blamedAt < BLAME_LASTS && open > inService ? now : blamedAt;
         for (Kind kind : KINDS) {
             long wait = line(kind).sweep(now, mostEarly, refuse);
+            double inTime = flow(kind).served.perSecondOrRising(now) * kind.longestWaitInSeconds();
+            // An allowance that holds a line back may be growing, and the line's pace with it.
+            if (wait >= LONG_WAIT && hasRoom(now)) {
+                line(kind).standIfOver(Math.max(inTime, LONG_BACKLOG_PER_CORE * cores), now);
+            }
+            behindAt = wait >= LONG_WAIT || line(kind).stands(now) ? now : behindAt;
             longest = Math.max(longest, kind.onlyReads() ? 0 : wait);
-            if (cost(now) < LIGHTER * heaviest.cost(now)) {
-                // One that has a backlog, and more of it, may well be a flood that has only just begun.
-                boolean isModest = open - inService <= Math.max(inService, heaviest.open - heaviest.inService);
-                if (wait > HARMFUL_WAIT && isModest && hasRoom(now)) {
-                    heaviest.allowance.cut(heaviest.inService);
-                    heaviest.blamedAt = now;
-                }
+            Account culprit = wait > HARMFUL_WAIT && hasRoom(now) ? culprit(heaviest, mostBehind, now) : null;
+            if (culprit != null) {
+                culprit.allowance.cut(culprit.inService);
+                culprit.blamedAt = now;
             }
         }
         return now - blamedAt < BLAME_LASTS ? 0 : longest;
+    }
+
+    /** Who is to blame for its waits, if anybody else is. */
+    private @Nullable Account culprit(Account heaviest, Account mostBehind, long now) {
+        boolean keepsUp = now - behindAt > BLAME_LASTS
+                && mostBehind.backlog() > Math.max(FAR_BEHIND * backlog(), LONG_BACKLOG_PER_CORE * cores);
+        if (keepsUp && cost(now) < HEAVIER_BUT_KEEPING_UP * mostBehind.cost(now)) {
+            return mostBehind;
+        }
+        // One that has a backlog, and more of it, may well be a flood that has only just begun.
+        boolean isModest = backlog() <= Math.max(inService, heaviest.backlog());
+        return isModest && cost(now) < LIGHTER * heaviest.cost(now) ? heaviest : null;
+    }
+
+    int backlog() {
+        return open - inService;
     }
 
     /**

@@ -33,6 +33,10 @@ enum Kind {
         return age >= timeout / partsOfTimeout;
     }
 
+    double longestWaitInSeconds() {
+        return (double) longestWait / SECOND;
+    }
+
     boolean hasWaitedInFull(long waited) {
         return waited >= longestWait;
     }

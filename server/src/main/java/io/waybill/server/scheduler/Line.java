@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Requests that wait, at first in order of arrival, so that a burst or a pause costs no refusal. Once one has waited in full,
- * the line <em>stands</em>: more is offered than it can serve, and a longer wait would only hold connections and use up
+ * or is bound to, the line <em>stands</em>: more is offered than it can serve, and a longer wait would only hold connections and use up
  * timeouts. It then serves first tries newest first, and refuses them after a moment.
  */
 final class Line {
@@ -65,6 +65,18 @@ final class Line {
 
     boolean stands(long now) {
         return now < standsUntil;
+    }
+
+    /**
+     * Has it stand now if its last request cannot be served in time. Each that waits holds a connection, and its client opens
+     * another for the next, so a wait that ends in a refusal costs the node a handshake when it has least to spare.
+     *
+     * @param inTime how many it can serve, at its pace, before the last has waited in full
+     */
+    void standIfOver(double inTime, long now) {
+        if (tickets.size() > inTime) {
+            standsUntil = now + STANDS_AFTER_REFUSAL;
+        }
     }
 
     /**

@@ -3,6 +3,7 @@ package io.waybill.server.scheduler;
 import static io.waybill.server.scheduler.Time.MICRO;
 import static io.waybill.server.scheduler.Time.MILLI;
 import static io.waybill.server.scheduler.Time.SECOND;
+import static java.util.Comparator.comparingInt;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.HashMultiset;
@@ -151,11 +152,15 @@ final class Lines {
     void sweep(long now) {
         int mostEarly = EARLY_REFUSALS_PER_SWEEP * cores;
         delay = 0;
+        Account mostBehind = waiting.stream().max(comparingInt(Account::backlog)).orElse(null);
         for (Account account : waiting) {
-            delay = Math.max(
-                    delay,
-                    account.sweep(
-                            now, requireNonNullElse(heaviest, account), mostEarly, ticket -> expire(ticket, now)));
+            long longest = account.sweep(
+                    now,
+                    requireNonNullElse(heaviest, account),
+                    requireNonNullElse(mostBehind, account),
+                    mostEarly,
+                    ticket -> expire(ticket, now));
+            delay = Math.max(delay, longest);
         }
         for (Gate gate : holding) {
             var _ = gate.line.sweep(now, mostEarly, ticket -> expire(ticket, now));

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * <p>No method blocks, so an event loop may call any. On a calm node, work starts on the calling thread. See journal/scheduler.md.
  */
 public final class Scheduler {
-    private static final String RETRY_AFTER = "Retry-After";
+    static final String RETRY_AFTER = "Retry-After";
     private static final Reply REFUSAL =
             Reply.error(Problem.OVERLOADED, "The node has more work than it can do; nothing was changed");
     private static final Reply REFUSAL_OF_RESEND = Reply.error(

@@ -85,6 +85,17 @@ class SchedulerTest {
     }
 
     @Test
+    void aLineThatIsTooLongForItsPaceRefusesAtOnceAndAShortOneHolds() {
+        List<Sent> many = node.sendMany(1000, () -> request(APPEND, "writer"));
+        Sent few = node.send(LOAD_TABLE, "reader");
+
+        node.pass(500);
+
+        assertThat(many.stream().filter(sent -> sent.reply().isDone())).hasSizeGreaterThan(100);
+        assertThat(few.reply()).isNotDone();
+    }
+
+    @Test
     void aRequestWhoseClientHasGoneIsDropped() {
         Sent impatient = node.send(APPEND, "impatient");
         node.send(LOAD_TABLE, "patient");

@@ -108,6 +108,26 @@ class SharingModelTest {
     }
 
     @Test
+    void aPrincipalThatKeepsUpIsSparedByAFloodThoughItNeedsOverHalfOfTheNode() {
+        Group flood = new Group("flood", COMMIT_TABLE);
+        flood.principal = "flooder";
+        flood.clients = 3000;
+        flood.obeysRetryAfter = false;
+        flood.storageNanos = 40 * MILLI;
+        for (Group group : all) {
+            group.storageNanos = 40 * MILLI;
+            node.offer(group, 200, 0, 14);
+        }
+        node.offer(flood, 3000, 5, 10);
+        node.run(15 * SECOND);
+
+        for (Group group : all) {
+            assertThat(group.refusals).isZero();
+            assertThat(group.p99(6, 10)).as(group.name).isLessThanOrEqualTo(group.p99(0, 5) * 3 / 2);
+        }
+    }
+
+    @Test
     void twoPrincipalsThatBothWantAllGetAboutHalfOfTheCostEach() {
         Group cheap = new Group("cheap", LIST_TABLES);
         cheap.loopNanos = MILLI;
