@@ -152,7 +152,8 @@ final class Lines {
     void sweep(long now) {
         int mostEarly = EARLY_REFUSALS_PER_SWEEP * cores;
         delay = 0;
-        Account mostBehind = waiting.stream().max(comparingInt(Account::backlog)).orElse(null);
+        Account mostBehind =
+                waiting.stream().max(comparingInt(Account::backlog)).orElse(null);
         for (Account account : waiting) {
             long longest = account.sweep(
                     now,
