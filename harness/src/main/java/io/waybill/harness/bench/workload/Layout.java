@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
@@ -54,6 +55,7 @@ public final class Layout {
     public static final int PARTITIONS = 32;
     public static final String PARTITION_COLUMN = "part";
     public static final long ROWS_PER_FILE = 100;
+    private static final int TABLES_AT_ONCE = 256;
     private static final byte[] CONTENT = new byte[64];
     private static final PartitionSpec SPEC = spec(Columns.schema(1, false));
 
@@ -184,18 +186,24 @@ public final class Layout {
         int[] tables = IntStream.range(0, size()).filter(part::has).toArray();
         // Classes are initialised on this thread, where that pins no virtual one.
         Arrays.stream(tables).limit(1).forEach(work);
-        Arrays.stream(tables)
-                .skip(1)
+        // Each thread takes the next table as soon as it is free. In a window of tables, one slow node would hold up all.
+        AtomicInteger next = new AtomicInteger(1);
+        IntStream.range(0, TABLES_AT_ONCE)
                 .boxed()
-                .gather(Gatherers.mapConcurrent(256, table -> {
-                    int cost = Math.clamp((8L * startingBytes(table)) >> 20, 1, budget);
-                    megabytes.acquireUninterruptibly(cost);
-                    try {
-                        work.accept(table);
-                        return table;
-                    } finally {
-                        megabytes.release(cost);
+                .gather(Gatherers.mapConcurrent(TABLES_AT_ONCE, thread -> {
+                    for (int i = next.getAndIncrement(); i < tables.length; i = next.getAndIncrement()) {
+                        int cost = Math.clamp((8L * startingBytes(tables[i])) >> 20, 1, budget);
+                        megabytes.acquireUninterruptibly(cost);
+                        try {
+                            work.accept(tables[i]);
+                        } catch (RuntimeException e) {
+                            next.set(tables.length);
+                            throw e;
+                        } finally {
+                            megabytes.release(cost);
+                        }
                     }
+                    return thread;
                 }))
                 .forEach(_ -> {});
     }
