@@ -180,6 +180,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [The peak on one machine](peak.md)
 - [Two ceilings, and what 40,000 commits a second would need](ceilings.md)
 - [Explaining a slow commit afterwards](slow-commits.md)
+- [A full node keeps what it can carry](weights-by-capacity.md)
 - [Where the time goes](where-the-time-goes.md)
 - [Half the CPU for a commit](half-the-cpu.md)
 - [What a commit costs in the catalog](commit-cost.md)

@@ -11,7 +11,7 @@ import java.util.List;
  * How busy the cores are on which the calling thread may run. The JVM knows of a container's limits, but takes a node that
  * is pinned with {@code taskset} or systemd's {@code CPUAffinity} to have the whole machine.
  */
-final class OwnCores {
+public final class OwnCores {
     private static final String ALLOWED = "Cpus_allowed_list:";
     private static final Splitter WORDS = Splitter.on(' ').omitEmptyStrings();
 
@@ -25,12 +25,12 @@ final class OwnCores {
     private long ticks;
     private long idleTicks;
 
-    OwnCores(Path proc) {
+    public OwnCores(Path proc) {
         this.proc = proc;
     }
 
     /** The share that was in use since the last call. It is 0 if that is not known, as on a system other than Linux. */
-    double load() {
+    public double load() {
         try {
             return load(allowed(), Files.readAllLines(proc.resolve("stat")));
         } catch (IOException _) {

@@ -1,8 +1,10 @@
 package io.waybill.server.routing;
 
 import com.sun.management.OperatingSystemMXBean;
+import io.waybill.server.http.OwnCores;
 import io.waybill.server.scheduler.Jvm;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
 import java.time.Duration;
 
 /** The CPU that this process has used over about the last half second. {@link Liveness} reads it once a tick. */
@@ -14,12 +16,19 @@ final class Meter {
     /** Cores that are taken from the process later are missed, so they are counted once. */
     private final int cores = Jvm.usableCores();
 
+    private final OwnCores ownCores = new OwnCores(Path.of("/proc"));
+
     private long usedNanos = system.getProcessCpuTime();
     private long readAt = System.nanoTime();
     private double used;
+    private double load;
 
-    /** Both are in cores. */
-    record Reading(double used, int available) {}
+    /**
+     * The first two are in cores.
+     *
+     * @param load the part of those cores' time that was not idle, whoever had it
+     */
+    record Reading(double used, int available, double load) {}
 
     Reading read() {
         long now = System.nanoTime();
@@ -27,8 +36,9 @@ final class Meter {
         double window = (double) STANDSTILL.toNanos();
         double replaced = (now - readAt) / window;
         used = replaced > 1 ? 0 : used * (1 - replaced) + (total - usedNanos) / window;
+        load += Math.min(replaced, 1) * (ownCores.load() - load);
         usedNanos = total;
         readAt = now;
-        return new Reading(used, cores);
+        return new Reading(used, cores, load);
     }
 }

@@ -43,13 +43,21 @@ final class Share {
 
     /** A node that is only busy keeps this weight, since its work would make any other node as busy. */
     static final int BUSY_WEIGHT = FULL_WEIGHT / 2;
-    /** To count as busy, it must use this part of its own cores, and that part of what the median node uses. */
-    private static final double BUSY_OF_OWN = 0.4;
 
-    private static final double BUSY_OF_MEDIAN = 0.75;
+    /** From this load on, a node's cores make it late in all that it does, also where no wait for one shows. */
+    private static final double FULL = 0.75;
 
-    /** A node that uses this part of its cores is late in all that it does, also where no wait for a core shows. */
-    private static final double FULL_OF_OWN = 0.9;
+    /** A node that gets less of its cores than this is not busy but starved. */
+    private static final double STARVED = 0.3;
+
+    /** A node that is short of cores plans to fill this part of what it gets, so that its backlog drains. */
+    private static final double PLANNED = 0.8;
+
+    /** And it comes down to that by this part of its weight with each late run. */
+    private static final double RELIEF = 0.1;
+
+    /** For so many ticks after a node was full, its runs may be late from that. */
+    private static final int AFTERMATH = 15;
 
     /** Nodes that have served for less are equally cold. They lag in turn, and moving tables would keep them cold. */
     private static final int COLD_SECONDS = 15;
@@ -62,6 +70,8 @@ final class Share {
     private double strikes;
     private long servedTicks;
     private long ticksSinceCut = Long.MAX_VALUE / 2;
+    private long ticksSinceFull = AFTERMATH;
+    private double usedWhenFull;
     private boolean grewSinceCut = true;
     private int rest;
     private int restLeft;
@@ -89,10 +99,11 @@ final class Share {
         } else if (servedTicks == 0) {
             weight = others.isEmpty() ? weight : FIRST_WEIGHT;
         } else {
-            boolean busy = isBusy(cpu, measured) || isNeeded(others);
+            double affordable = affordable(cpu, measured);
+            boolean needed = isNeeded(others);
             verdicts.forEach(late -> {
                 if (late) {
-                    strike(busy);
+                    strike(affordable, needed);
                 } else {
                     forgive(serves);
                 }
@@ -103,13 +114,22 @@ final class Share {
         return load(cpu);
     }
 
-    /** Whether the node is late because of how much work it does, as with a heavy table or after another's death. */
-    private boolean isBusy(Meter.Reading cpu, List<Load> others) {
+    /**
+     * The weight that this node's cores can carry, by how many the others use. It is 0 unless the node is
+     * late because of how much work it does, as with a heavy table, after another's death, or while its host takes cores away.
+     */
+    private double affordable(Meter.Reading cpu, List<Load> others) {
         // A run waits for a core about five times, and only the first wait can be told from the others.
         boolean waitsForCores = 5 * canary.waitForCoreNanos() >= canary.delayNanos();
-        return (waitsForCores || cpu.used() >= FULL_OF_OWN * cpu.available())
-                && cpu.used() >= BUSY_OF_OWN * cpu.available()
-                && 1000 * cpu.used() >= BUSY_OF_MEDIAN * median(load(cpu), others, Load::millicores);
+        if ((waitsForCores || cpu.load() >= FULL) && cpu.used() >= STARVED * cpu.available()) {
+            ticksSinceFull = 0;
+            usedWhenFull = cpu.used();
+        } else if (++ticksSinceFull > AFTERMATH) {
+            return 0;
+        }
+        // Their weights do not count, or nodes that are all full would undercut each other for ever.
+        double usual = others.stream().mapToInt(Load::millicores).average().orElse(0) / 1000;
+        return FULL_WEIGHT * Math.min(1, PLANNED * usedWhenFull / usual);
     }
 
     /**
@@ -120,11 +140,13 @@ final class Share {
         return 2 * others.stream().filter(other -> other.weight() < BUSY_WEIGHT).count() > others.size();
     }
 
-    private void strike(boolean busy) {
+    private void strike(double affordable, boolean needed) {
         strikes = Math.min(strikes + 1, MOST_STRIKES);
-        if (strikes > FREE_STRIKES && busy) {
+        if (strikes > FREE_STRIKES && (affordable > 0 || needed)) {
             strikes = FREE_STRIKES;
-            weight = Math.max(weight - STEP, Math.min(weight, BUSY_WEIGHT));
+            weight = affordable > 0 && weight > affordable
+                    ? Math.max(affordable, weight * (1 - RELIEF))
+                    : Math.max(weight - STEP, Math.min(weight, BUSY_WEIGHT));
         } else if (strikes > FREE_STRIKES) {
             cut();
         }

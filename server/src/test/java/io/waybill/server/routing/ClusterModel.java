@@ -21,6 +21,8 @@ final class ClusterModel {
     /** It puts the p99 at six times the median. */
     private static final double STORAGE_SIGMA = 0.77;
 
+    private static final double GAPS = 1.5;
+
     private record Due(double millis, CompletableFuture<Long> future) {}
 
     final class Node {
@@ -30,6 +32,9 @@ final class ClusterModel {
         double extraMillis;
         /** The cores that a heavy table takes, whatever the node's weight. */
         double heavyTable;
+
+        /** Its dry runs are admitted at once, and wait for cores later, in its loops and its kernel. */
+        boolean hidesWaits;
 
         boolean dead;
         boolean cutOff;
@@ -69,7 +74,7 @@ final class ClusterModel {
         private Canary.Run start() {
             Canary.Run run = new Canary.Run(new CompletableFuture<>(), new CompletableFuture<>());
             double storage = storageMedianMillis * Math.exp(STORAGE_SIGMA * random.nextGaussian());
-            due.add(new Due(now + queueMillis, run.admittedAt()));
+            due.add(new Due(now + (hidesWaits ? 0 : queueMillis), run.admittedAt()));
             if (!cutOff) {
                 due.add(new Due(now + queueMillis + storage + extraMillis, run.endedAt()));
             }
@@ -92,7 +97,9 @@ final class ClusterModel {
 
         private void tick() {
             int before = weight();
-            load = share.tick(now * 1_000_000, !cutOff, new Meter.Reading(used, CORES), heard);
+            // What the node does not get is taken by others, but for the gaps that even a full machine has.
+            double idle = cores - used + Math.min(CORES - cores, GAPS);
+            load = share.tick(now * 1_000_000, !cutOff, new Meter.Reading(used, CORES, 1 - idle / CORES), heard);
             heard = ping();
             tickAt = now + Canary.TICK.toMillis();
             lowest = Math.min(lowest, weight());

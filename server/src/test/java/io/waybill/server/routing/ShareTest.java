@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ShareTest {
     private static final int SEEDS = Integer.getInteger("seeds", 5);
@@ -146,6 +147,26 @@ class ShareTest {
             assertThat(cluster.nodes)
                     .allSatisfy(any -> assertThat(any.queueMillis).isLessThan(500));
         });
+    }
+
+    /** Each has 5.5 of its 8 cores, as behind a costly network, and so never uses nearly all. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 12})
+    void aNodeThatLosesHalfOfItsCoresKeepsWhatItCanCarryAndNobodyFallsBehind(int size) {
+        for (int seed = 0; seed < SEEDS; seed++) {
+            ClusterModel cluster = new ClusterModel(size, seed);
+            cluster.work = 0.75 * 5.5 * size;
+            cluster.nodes.forEach(node -> {
+                node.cores = 5.5;
+                node.hidesWaits = true;
+            });
+            cluster.nodes.getFirst().cores = 2.75;
+            cluster.run(15);
+            cluster.run(120);
+
+            assertThat(cluster.nodes.getFirst().lowest).isBetween(25, 60);
+            assertThat(lowestOf(cluster.nodes.subList(1, size))).isEqualTo(FULL_WEIGHT);
+        }
     }
 
     @Test

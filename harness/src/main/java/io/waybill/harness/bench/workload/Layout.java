@@ -186,7 +186,8 @@ public final class Layout {
         int[] tables = IntStream.range(0, size()).filter(part::has).toArray();
         // Classes are initialised on this thread, where that pins no virtual one.
         Arrays.stream(tables).limit(1).forEach(work);
-        // Each thread takes the next table as soon as it is free. In a window of tables, one slow node would hold up all.
+        // Each thread takes the next table as soon as it is free. In a window of tables, one slow node would hold up
+        // all.
         AtomicInteger next = new AtomicInteger(1);
         IntStream.range(0, TABLES_AT_ONCE)
                 .boxed()
