@@ -1,5 +1,6 @@
 package io.waybill.catalog;
 
+import io.waybill.catalog.quotas.QuotaMarks;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonFactory;
@@ -253,6 +254,8 @@ public final class Catalog {
         } catch (Refusal refusal) {
             Reply reply = Replies.refusal(refusal);
             return refusal.problem() == Problem.OVERLOADED ? reply.with("Retry-After", 1) : reply;
+        } catch (QuotaMarks.OverQuota e) {
+            return Reply.error(Problem.OVERLOADED, String.valueOf(e.getMessage()));
         } catch (AccessChangedException e) {
             return Reply.error(Problem.TOKEN_REFUSED, String.valueOf(e.getMessage()));
         } catch (LeftGrants.InTheWay e) {
@@ -343,7 +346,7 @@ public final class Catalog {
 
     private Reply serve(Request request) {
         Supplier<Reply> work = () -> Waits.during(
-                request.abandoned(), () -> request.operation().mutates() ? change(request) : read(request));
+                request.abandoned(), () -> request.operation().mutates() ? change(QuotaMarks.withGroups(request)) : read(request));
         return request.redriven() ? memory.runSuspect(work) : memory.run(work);
     }
 
@@ -398,12 +401,18 @@ public final class Catalog {
         Fingerprint fingerprint = Fingerprint.of(request, body.json());
         Long snapshotMillis = TableWrites.snapshotMillis(body.json());
         boolean addsSnapshot = isAppend || snapshotMillis != null;
+        if (QuotaMarks.isOver(request)) {
+            Parallel.await(ledger.sync()); // Its key may have been decided on another node.
+        }
         Decision decision = decider.decide(
                 request.caller(),
                 fingerprint,
                 snapshotMillis,
                 () -> Subject.of(request, body.json()),
                 ticket -> {
+                    if (QuotaMarks.isOver(request)) {
+                        throw new QuotaMarks.OverQuota();
+                    }
                     if (Drills.bar(request.operation(), ledger)) {
                         throw Drills.refusal();
                     }

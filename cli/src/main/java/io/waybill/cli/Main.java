@@ -1,5 +1,7 @@
 package io.waybill.cli;
 
+import io.waybill.cli.admin.QuotaCommands;
+import io.waybill.cli.admin.TopCommand;
 import io.waybill.cli.admin.BackupCommands;
 import io.waybill.cli.admin.ClusterCommands;
 import io.waybill.cli.admin.CutOverCommand;
@@ -54,6 +56,8 @@ import picocli.CommandLine.ScopeType;
             PrincipalCommands.class,
             GroupCommands.class,
             GrantCommands.class,
+            QuotaCommands.class,
+            TopCommand.class,
             BackupCommands.class,
             StandbyCommands.class,
             ImportCommand.class,

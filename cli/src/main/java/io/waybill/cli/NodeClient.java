@@ -44,7 +44,7 @@ public final class NodeClient {
     private static final Pattern AUTHENTICATION =
             Pattern.compile("^/v1/(w-\\w+/)?(oauth|admin/(principals|groups|grants))");
     private static final Pattern OF_A_WAREHOUSE =
-            Pattern.compile("^/v1/(?!oauth/|nodes|config|admin/(?!principals|groups|grants|slow-commits))");
+            Pattern.compile("^/v1/(?!oauth/|nodes|config|admin/(?!principals|groups|grants|quotas|slow-commits))");
     private static final int MAX_SENDINGS = 4;
     private static final Duration READINESS_WAIT = Duration.ofSeconds(5);
 

@@ -11,6 +11,7 @@ public interface Messenger {
         REPORT,
         SLOW_COMMITS,
         REQUEST,
+        SPENDING,
         LARGE_REQUEST
     }
 

@@ -1,5 +1,9 @@
 package io.waybill.server;
 
+import io.waybill.server.quotas.QuotaApi;
+import io.waybill.server.quotas.QuotaBook;
+import com.google.common.collect.Sets;
+import io.waybill.server.quotas.Throttle;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.util.concurrent.RateLimiter;
@@ -126,6 +130,7 @@ public final class Node implements AutoCloseable {
     private final Catalogs catalogs;
     private final HealthGauges healthGauges;
     private final Events events;
+    private final QuotaBook quotas;
     private final Metrics metrics = new Metrics();
     private final CarrierWatchdog carriers = new CarrierWatchdog(Node::halt);
     private final Tracing tracing;
@@ -207,6 +212,8 @@ public final class Node implements AutoCloseable {
                 new ReplyCache());
         metrics.watch(new Gauges(config.id(), cluster::health, raft, catalogs, config.dataDirectory(), storageProbe));
         metrics.watch(healthGauges);
+        metrics.watchCallers(scheduler, warehouses::nameOf);
+        quotas = new QuotaBook(ledger, raft.messenger(), this::otherLiveNodes, System::nanoTime);
         metrics.watch(new CertificateGauges(certificates));
         audit = security.auditLog(seams.clock());
         tracing = new Tracing(
@@ -299,9 +306,10 @@ public final class Node implements AutoCloseable {
 
     private List<Route> routes(ClusterApi cluster, SpareKeys spareKeys) {
         List<Route> all = new ArrayList<>();
-        Service routed = metrics.atEntry(router::route);
+        Service routed = metrics.atEntry(metrics.callers().atEntry(new Throttle(quotas, access::groupsOf, metrics.callers()::countOverQuota, Throttle.Timer.SYSTEM, router::route)));
         all.addAll(cluster.routes());
         all.addAll(access.routes());
+        all.addAll(new QuotaApi(raft, access, quotas).routes());
         all.addAll(new WarehouseApi(warehouseEditor).routes());
         all.add(sources.route(warehouses::require));
         all.add(Route.of(
@@ -363,6 +371,7 @@ public final class Node implements AutoCloseable {
         readZones();
         liveness.start();
         repeat(NEGOTIATION_PAUSE, this::introduce);
+        repeat(QuotaBook.PAUSE, quotas::tick);
         repeat(OpenWarehouses.REFRESH_PAUSE, () -> refreshWarehouses(Node::halt));
         repeat(SWEEP_PAUSE, () -> warehouseEditor.eraseDropped(warehouses.rows()));
         Stream.of(Chore.values())
@@ -487,6 +496,10 @@ public final class Node implements AutoCloseable {
 
     private Reply askOwner(Request request) {
         return router.ask(request);
+    }
+
+    private Set<String> otherLiveNodes() {
+        return Sets.difference(liveness.live(), Set.of(config.id()));
     }
 
     private Set<String> memberIds() {

@@ -1,5 +1,6 @@
 package io.waybill.catalog.keys;
 
+import java.util.Arrays;
 import io.waybill.catalog.events.Announcement;
 import io.waybill.catalog.events.Event;
 import io.waybill.ledger.Command;
@@ -94,6 +95,13 @@ public final class Transaction {
 
     public void edit(Collection<? extends Edit> more) {
         edits.addAll(more);
+    }
+
+    /** What its edits so far add to the number in a row. */
+    public long addedTo(byte[] key) {
+        return edits.stream()
+                .mapToLong(edit -> edit instanceof Edit.Add add && Arrays.equals(add.key(), key) ? add.amount() : 0)
+                .sum();
     }
 
     /** Has followers told of the change, if it applies. */

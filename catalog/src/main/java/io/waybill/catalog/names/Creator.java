@@ -1,5 +1,7 @@
 package io.waybill.catalog.names;
 
+import io.waybill.ledger.Rows;
+import io.waybill.ledger.Unpacker;
 import io.waybill.catalog.Caller;
 import io.waybill.catalog.Clearance;
 import io.waybill.catalog.keys.Transaction;
@@ -35,6 +37,12 @@ public final class Creator {
         if (!caller.principal().isAnonymous()) {
             transaction.put(key, rowOf(caller));
         }
+    }
+
+    /** The principal's id, which is empty if none is recorded. */
+    public String idIn(Rows rows) {
+        byte[] row = rows.get(key);
+        return row == null ? "" : new Unpacker(row).text();
     }
 
     public void forget(Transaction transaction) {

@@ -1,5 +1,6 @@
 package io.waybill.catalog.names;
 
+import io.waybill.catalog.quotas.TableQuotas;
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
 import io.waybill.catalog.keys.Transaction;
@@ -44,6 +45,7 @@ public record Dropped(TableIdentifier name, long tableId, long atMillis, boolean
                 atMillis, last == null ? 0 : last.atMillis + 1, BackupHolds.newestMillis(transaction.uncheckedRows()));
         transaction.require(BackupHolds.noneBeginsAfter(at));
         transaction.delete(Names.key(name));
+        TableQuotas.drop(transaction, tableId);
         Overlaps.noteAtDrop(transaction, tableId);
         new FormerName(name, at, tableId).record(transaction);
         transaction.put(
@@ -61,6 +63,7 @@ public record Dropped(TableIdentifier name, long tableId, long atMillis, boolean
 
     /** Forgets the drop, for a table that gets a name again. */
     public void undo(Transaction transaction) {
+        TableQuotas.undrop(transaction, tableId);
         transaction.delete(key());
         transaction.delete(timeKey(tableId));
         transaction.delete(noGcKey(tableId));

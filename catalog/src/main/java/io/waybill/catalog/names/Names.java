@@ -1,5 +1,6 @@
 package io.waybill.catalog.names;
 
+import java.util.function.LongConsumer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.waybill.catalog.keys.Transaction;
@@ -81,6 +82,15 @@ public final class Names {
             return true;
         });
         return next.get();
+    }
+
+    /** Visits the id of each table in the catalog. */
+    public static void forEachTableId(Rows rows, LongConsumer visitor) {
+        Packer all = KeyTag.NAME.key();
+        rows.scan(all.pack(), all.packEnd(), (_, row) -> {
+            Optional.ofNullable(tableId(row)).ifPresent(visitor::accept);
+            return true;
+        });
     }
 
     /** Visits the name and row of each view in the catalog. */

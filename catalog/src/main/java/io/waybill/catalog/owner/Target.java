@@ -1,5 +1,6 @@
 package io.waybill.catalog.owner;
 
+import io.waybill.catalog.quotas.TableQuotas;
 import static java.util.Objects.requireNonNull;
 
 import io.waybill.catalog.Caller;
@@ -392,6 +393,7 @@ final class Target {
             Copies.record(transaction, draft, namedId);
             transaction.put(Names.key(name), Names.tableRow(table.id()));
             Creator.ofTable(table.id()).record(transaction, caller);
+            TableQuotas.create(transaction, table.id(), caller.principal());
             transaction.put(Uuids.key(table.definition().metadata().uuid(), table.id()), Uuids.row(table.id()));
             Homes.unstage(transaction, table.definition().metadata().location());
         }

@@ -1,5 +1,6 @@
 package io.waybill.catalog.tables;
 
+import io.waybill.catalog.quotas.TableQuotas;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
@@ -244,6 +245,7 @@ public final class TableWrites {
             Names.requireValid(transaction, name);
             Names.requireFree(transaction.get(Names.key(name)), name, Names.Kind.TABLE);
             Protection.checkCreate(transaction, request.caller(), name, ShownProperties.ownOf(metadata));
+            TableQuotas.requireRoom(transaction, request.caller().principal());
             new Overlaps(transaction, !request.caller().confined())
                     .place(name.namespace(), -1, null, Definition.Placement.of(metadata));
             if (!request.caller().principal().isAnonymous()) {

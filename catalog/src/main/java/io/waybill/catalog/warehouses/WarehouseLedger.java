@@ -129,6 +129,7 @@ public final class WarehouseLedger extends ForwardingLedger {
             case Edit.Put(byte[] key, byte[] value) -> new Edit.Put(stored(id, key), value);
             case Edit.Delete(byte[] key) -> new Edit.Delete(stored(id, key));
             case Edit.DeleteRange(byte[] from, byte[] to) -> new Edit.DeleteRange(stored(id, from), like(id, from, to));
+            case Edit.Add(byte[] key, long amount) -> new Edit.Add(stored(id, key), amount);
             case Edit.Note(byte[] key, byte[] value) -> new Edit.Note(stored(id, key), value);
             case Edit.Append(byte[] value) -> new Edit.Append(Announcement.in(id, value));
         };

@@ -31,7 +31,7 @@ final class Login {
             names = "--warehouse",
             paramLabel = "NAME",
             description =
-                    "The warehouse of the tables, principals or grants. Default: the first, or all for running upkeep.")
+                    "The warehouse of the tables, principals, grants or quotas. Default: the first, or all for running upkeep.")
     private String warehouse = "";
 
     NodeClient apply(NodeClient plain) {

@@ -32,6 +32,7 @@ public final class Commands {
     private static final int DELETE_RANGE = 6;
     private static final int NOTE = 7;
     private static final int APPEND = 8;
+    private static final int ADD = 9;
 
     private Commands() {}
 
@@ -95,6 +96,7 @@ public final class Commands {
             case Edit.DeleteRange(byte[] from, byte[] to) ->
                 out.tag(DELETE_RANGE).bytes(from).bytes(to);
             case Edit.Note(byte[] key, byte[] value) -> out.tag(NOTE).bytes(key).bytes(value);
+            case Edit.Add(byte[] key, long amount) -> out.tag(ADD).bytes(key).fixed(amount);
             case Edit.Append(byte[] value) -> out.tag(APPEND).bytes(value);
         };
     }
@@ -116,6 +118,7 @@ public final class Commands {
             case DELETE -> new Edit.Delete(in.bytes());
             case DELETE_RANGE -> new Edit.DeleteRange(in.bytes(), in.bytes());
             case NOTE -> new Edit.Note(in.bytes(), in.bytes());
+            case ADD -> new Edit.Add(in.bytes(), in.fixed());
             case APPEND -> new Edit.Append(in.bytes());
             default -> throw unknown("edit", kind);
         };

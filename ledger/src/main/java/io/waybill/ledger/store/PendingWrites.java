@@ -85,7 +85,7 @@ final class PendingWrites implements View {
         for (Edit edit : command.edits()) {
             Range<Key> range = rangeOf(edit);
             if (range != null) {
-                rows.put(range, new Write(pending, edit instanceof Edit.Put put ? put.value() : null));
+                rows.put(range, new Write(pending, valueAfter(edit)));
             }
             Object subject = subjectOf(edit);
             if (subject != null) {
@@ -143,6 +143,14 @@ final class PendingWrites implements View {
             }
         }
         var _ = scanStored(space, next, to, visitor);
+    }
+
+    private byte @Nullable [] valueAfter(Edit edit) {
+        return switch (edit) {
+            case Edit.Put put -> put.value();
+            case Edit.Add add -> add.appliedTo(get(Space.ROWS, add.key()));
+            default -> null;
+        };
     }
 
     /** Returns whether the visitor wants more. */
@@ -211,6 +219,7 @@ final class PendingWrites implements View {
     private static @Nullable Range<Key> rangeOf(Edit edit) {
         return switch (edit) {
             case Edit.Put row -> only(row.key());
+            case Edit.Add row -> only(row.key());
             case Edit.Delete row -> only(row.key());
             case Edit.DeleteRange(byte[] from, byte[] to) -> range(from, to);
             case Edit.Note _, Edit.Append _ -> null;

@@ -207,7 +207,7 @@ public sealed class Replica permits Store {
         return null;
     }
 
-    private static Verdict decide(Command command, View state, Batch batch, FeedWriter feed, Position at) {
+    private Verdict decide(Command command, View state, Batch batch, FeedWriter feed, Position at) {
         Verdict refusal = refusalOf(command, state, at);
         if (refusal != null) {
             return refusal;
@@ -220,11 +220,13 @@ public sealed class Replica permits Store {
         return new Verdict.Applied();
     }
 
-    private static void make(Edit edit, Batch batch, FeedWriter feed, long index, long timeMillis) {
+    private void make(Edit edit, Batch batch, FeedWriter feed, long index, long timeMillis) {
         switch (edit) {
             case Edit.Put(byte[] key, byte[] value) -> batch.put(Space.ROWS, key, value);
             case Edit.Delete(byte[] key) -> batch.delete(Space.ROWS, key);
             case Edit.DeleteRange(byte[] from, byte[] to) -> batch.deleteRange(Space.ROWS, from, to);
+            case Edit.Add add ->
+                batch.put(Space.ROWS, add.key(), add.appliedTo(batch.over(backend).get(Space.ROWS, add.key())));
             case Edit.Note(byte[] key, byte[] value) -> Notes.add(batch, key, value, timeMillis);
             case Edit.Append(byte[] value) -> feed.append(value, index, timeMillis);
         }

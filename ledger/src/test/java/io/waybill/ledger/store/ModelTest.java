@@ -217,6 +217,7 @@ class ModelTest {
             // A deleted range turns the filters of a pile off and empties the row cache, so most days have none.
             case 3 -> model.now / DAY % 3 == 0 ? new Edit.DeleteRange(row(), row()) : new Edit.Delete(row());
             case 4 -> new Edit.Note(new byte[] {(byte) random.nextInt(256)}, value());
+            case 5 -> new Edit.Add(row(), random.nextLong());
             default -> new Edit.Put(row(), value());
         };
     }
@@ -313,6 +314,7 @@ class ModelTest {
                     case Edit.Put put -> rows.put(put.key(), put.value());
                     case Edit.Delete delete -> rows.remove(delete.key());
                     case Edit.DeleteRange range -> rows.keySet().removeIf(key -> within(key, range.from(), range.to()));
+                    case Edit.Add add -> rows.put(add.key(), add.appliedTo(rows.get(add.key())));
                     case Edit.Note note -> notes.put(note.key(), new Note(note.value(), now));
                     case Edit.Append _ -> throw new AssertionError("FeedTest has the model of the feed");
                 }

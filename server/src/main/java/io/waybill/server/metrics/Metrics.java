@@ -1,5 +1,8 @@
 package io.waybill.server.metrics;
 
+import org.jspecify.annotations.Nullable;
+import io.waybill.server.scheduler.Scheduler;
+import io.waybill.protocol.WarehouseId;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
@@ -61,6 +64,7 @@ public final class Metrics implements AutoCloseable {
                     .tag("stage", label(stage))
                     .register(registry));
     private final Costs costs = new Costs(registry);
+    private final Callers callers = new Callers();
     private final Rates rates = new Rates();
     /** The registry holds a counter's source only weakly. */
     private final List<LongSupplier> sources = new CopyOnWriteArrayList<>();
@@ -86,6 +90,17 @@ public final class Metrics implements AutoCloseable {
 
     public Costs costs() {
         return costs;
+    }
+
+    public Callers callers() {
+        return callers;
+    }
+
+    /** @param nameOf gives a warehouse's name, or null if there is no such */
+    public void watchCallers(Scheduler scheduler, Function<WarehouseId, @Nullable String> nameOf) {
+        watch(callers);
+        long pause = Callers.SLICE.toSeconds();
+        var _ = clock.scheduleAtFixedRate(() -> callers.endSlice(scheduler.usage().join(), nameOf), pause, pause, SECONDS);
     }
 
     public void watch(MeterBinder gauges) {

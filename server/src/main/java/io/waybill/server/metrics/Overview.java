@@ -61,7 +61,7 @@ public final class Overview {
      * What one node says of itself.
      *
      * @param storageSilenceSeconds null while it reaches storage
-     * @param latencies of the last minute. A node of 0.5.0 sends none
+     * @param latencies of the last minute. A node of 0.5.0 sends none, nor its principals and warehouses
      */
     record Report(
             String state,
@@ -74,7 +74,9 @@ public final class Overview {
             @Nullable Latencies latencies,
             List<TableActivity> tables,
             Vitals.Reading vitals,
-            List<StarvingWriter> starving) {
+            List<StarvingWriter> starving,
+            @Nullable List<Callers.Use> principals,
+            @Nullable List<Callers.Use> warehouses) {
         Latencies lastMinute() {
             return latencies != null
                     ? latencies
@@ -108,7 +110,9 @@ public final class Overview {
             List<Second> seconds,
             Latencies.@Nullable Summary latency,
             List<TableActivity> tables,
-            List<StarvingWriter> starving) {}
+            List<StarvingWriter> starving,
+            List<Callers.Use> principals,
+            List<Callers.Use> warehouses) {}
 
     public Overview(
             String self,
@@ -163,7 +167,9 @@ public final class Overview {
                 metrics.latencies(),
                 withTables ? metrics.busiestTables() : List.of(),
                 vitals.recent(),
-                withTables ? starving() : List.of());
+                withTables ? starving() : List.of(),
+ withTables ? metrics.callers().principals() : List.of(),
+ withTables ? metrics.callers().warehouses() : List.of());
     }
 
     /** Once a table has another owner, this node cannot tell whether its writers have committed. */
@@ -189,7 +195,13 @@ public final class Overview {
                         .toList(),
                 Latencies.summarize(reports.values().stream().map(Report::lastMinute)),
                 TableActivity.busiest(reports.values().stream().flatMap(report -> report.tables().stream())),
-                StarvingWriter.worst(reports.values().stream().flatMap(report -> report.starving().stream())));
+                StarvingWriter.worst(reports.values().stream().flatMap(report -> report.starving().stream())),
+                top(reports.values(), Report::principals),
+                top(reports.values(), Report::warehouses));
+    }
+
+    private static List<Callers.Use> top(Collection<Report> reports, Function<Report, @Nullable List<Callers.Use>> kind) {
+        return Callers.Use.top(reports.stream().map(kind).filter(Objects::nonNull).flatMap(List::stream));
     }
 
     /** By id, the reports of those who answer promptly. */

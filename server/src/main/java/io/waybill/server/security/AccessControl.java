@@ -39,6 +39,9 @@ public interface AccessControl {
     /** Whether a principal has any grant in a warehouse. */
     CompletableFuture<Boolean> shows(WarehouseId warehouse, Principal principal);
 
+    /** A principal's groups, the catalog's and the provider's, by the rules that last admitted a request. */
+    List<String> groupsOf(Principal principal);
+
     /** What principals may do with whole warehouses, by rules that are current. It blocks. */
     WarehouseAccess toWarehouses();
 

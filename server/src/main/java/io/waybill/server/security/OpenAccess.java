@@ -167,6 +167,11 @@ public final class OpenAccess implements AccessControl {
     }
 
     @Override
+    public List<String> groupsOf(Principal principal) {
+        return List.of();
+    }
+
+    @Override
     public WarehouseAccess toWarehouses() {
         Parallel.await(knownOpen());
         return WarehouseAccess.OPEN;

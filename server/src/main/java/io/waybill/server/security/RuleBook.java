@@ -51,6 +51,11 @@ final class RuleBook {
         return format;
     }
 
+    /** The copy, however old, for what allows nothing. */
+    Rules held() {
+        return copy.rules();
+    }
+
     Revocations revocations() {
         return revocations;
     }

@@ -112,6 +112,11 @@ public final class TokenAccess implements AccessControl {
     }
 
     @Override
+    public List<String> groupsOf(Principal principal) {
+        return rules.held().holdersFor(principal).stream().skip(1).map(Rules.Holder::name).toList();
+    }
+
+    @Override
     public WarehouseAccess toWarehouses() {
         return new WarehouseAccess(Parallel.await(rules.current()), rules.revocations());
     }

@@ -1,5 +1,9 @@
 package io.waybill.server.security;
 
+import java.util.stream.Collectors;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
 import io.waybill.catalog.Principal;
 import io.waybill.catalog.keys.Transaction;
 import io.waybill.catalog.warehouses.WarehouseRow;
@@ -43,6 +47,37 @@ public final class WarehouseAccess {
         if (rules != null) {
             rules.require(principal, Level.ADMIN, Scope.whole(warehouse)).forEach(transaction::require);
         }
+    }
+
+    /**
+     * The full name of a principal or group that a warehouse's admin has named. Its own may be given without the warehouse's
+     * name. The transaction then applies only while the warehouse is live.
+     */
+    public String holderIn(WarehouseId warehouse, String given, Transaction transaction) {
+        String own = OwnNames.in(OwnNames.nameOf(warehouse, transaction.uncheckedRows()), given);
+        String holder = knows(own) && !given.isEmpty() ? own : given;
+        OwnNames.requireUsableIn(warehouse, holder, transaction);
+        return holder.isEmpty() ? holder : Scope.requireName(holder);
+    }
+
+    /** Whether a principal or group is in a rule, or is the provider's, of whom no list is kept. */
+    public boolean knows(String holder) {
+        return rules != null
+                && (holder.equals(Rules.ADMIN)
+                        || holder.startsWith(Oidc.PREFIX)
+                        || holder.startsWith(Oidc.GROUP_PREFIX)
+                        || rules.names().anyMatch(holder::equals));
+    }
+
+    /** The {@linkplain Principal#id id} of a principal, or those of a group's members if the catalog keeps the group. */
+    public Set<String> idsOf(String holder) {
+        if (rules == null || holder.isEmpty()) {
+            return Set.of();
+        }
+        Map<String, Account> accounts = rules.accounts();
+        return (Membership.isGroup(holder) ? rules.membersOf(holder).stream().map(Membership::member) : Stream.of(holder))
+                .map(name -> accounts.containsKey(name) ? accounts.get(name).principal().id() : name)
+                .collect(Collectors.toSet());
     }
 
     /** Ends the grants and groups of a warehouse that is being dropped, so that none passes to the next of its name. */

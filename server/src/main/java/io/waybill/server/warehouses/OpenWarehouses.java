@@ -89,6 +89,16 @@ public final class OpenWarehouses implements AutoCloseable {
         return rows;
     }
 
+    /** Null if the cluster has no such, as of the last {@link #refresh}. */
+    public @Nullable String nameOf(WarehouseId id) {
+        Entry open = others.get(id);
+        return id.isFirst()
+                ? WarehouseRow.FIRST
+                : open != null
+                        ? open.row.name()
+                        : rows.stream().filter(row -> row.id().equals(id)).map(WarehouseRow::name).findAny().orElse(null);
+    }
+
     /** Opens a warehouse for background work, unless it has no tables or this node cannot serve it. */
     public Stream<OpenWarehouse> ifInUse(WarehouseRow row) {
         OpenWarehouse open = ifOpen(row.id());

@@ -1,5 +1,6 @@
 package io.waybill.server.warehouses;
 
+import io.waybill.catalog.quotas.QuotaRows;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.stream.Collectors.toSet;
 
@@ -145,6 +146,7 @@ public record WarehouseEditor(
                     change((transaction, _) -> {
                         WarehouseRows.erase(transaction, row.id());
                         WarehouseAccess.forget(row.id(), transaction);
+                        QuotaRows.erase(transaction, row.id());
                         return WarehouseRows.mayBeErased(ledger, row);
                     });
                 }
