@@ -199,13 +199,18 @@ public final class Janitor {
     }
 
     private void propose(BlockingQueue<Command> finished, int atLeast) {
+        List<Command> some = take(finished, atLeast);
+        attempt(() -> IndependentCommands.propose(ledger, some));
+    }
+
+    private static List<Command> take(BlockingQueue<Command> finished, int atLeast) {
         List<Command> some = new ArrayList<>();
         synchronized (finished) {
             if (finished.size() >= atLeast) {
                 finished.drainTo(some, TABLES_PER_COMMAND);
             }
         }
-        attempt(() -> IndependentCommands.propose(ledger, some));
+        return some;
     }
 
     private void tendTables(Predicate<TableIdentifier> owns) {
