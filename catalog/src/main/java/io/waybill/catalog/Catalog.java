@@ -156,7 +156,7 @@ public final class Catalog {
             Platform platform,
             Function<Request, Reply> toOwner,
             Source.Opener sources) {
-        Ledger remembering = new RememberingLedger(replica, settings.cacheBytes() / 8);
+        Ledger remembering = new RememberingLedger(replica, settings.cacheBytes() / 16);
         Shared shared = new Shared(
                 remembering, new WorkingMemory(settings.workingBytes()), new SharedCaches(), platform, sources);
         this(WarehouseId.FIRST, shared, io, settings, toOwner);

@@ -1,37 +1,54 @@
 package io.waybill.ledger;
 
+import static com.google.common.base.Preconditions.checkState;
+
+import java.util.stream.Stream;
+
 /**
  * How a node divides its heap. Every cache and every bound on memory takes its size from here. It is in this module because all
  * the others of a node build on it.
  *
- * <p>With what some allow themselves beyond their share, these come to 1.2 heaps. No known load fills them all at once: a node
- * either vends credentials or signs, and few have a full share of rules.
+ * <p>Together they come to one heap, with what some allow themselves beyond their share. No known load fills them all at once, and
+ * what stays free is the collector's room.
  */
 public enum HeapShare {
     /** The default of {@code limits.working}. Small requests have an eighth more. */
-    WORKING(3),
+    WORKING(4, 1.0 / 8),
     /** The default of {@code limits.buffered}. Brief replies have a quarter more. */
-    BUFFERED(8),
+    BUFFERED(8, 1.0 / 4),
     /** Files on their way to storage, half for large ones and half for small. */
-    WRITING(8),
+    WRITING(16),
     /** Manifests that are read on a guess. */
-    GUESSED(32),
-    /** The default of {@code cache.size}. Derived rows have an eighth more. */
-    TABLES(4),
+    GUESSED(64),
+    /** The default of {@code cache.size}. Derived rows have a sixteenth more. */
+    TABLES(4, 1.0 / 16),
     /** The ledger's own caches and filters. */
     ROWS(16),
     /** Each table's last forwarded reply. */
-    FORWARDED(32),
+    FORWARDED(64),
     /** Principals, groups and grants. */
     RULES(16),
     VENDED_CREDENTIALS(16),
-    SIGNERS_HANDOUTS(64),
+    SIGNERS_HANDOUTS(128),
     TABLES_DIRECTORIES(128);
 
+    static {
+        double heaps = Stream.of(values())
+                .mapToDouble(share -> (1 + share.beyond) / share.partsOfHeap)
+                .sum();
+        checkState(heaps <= 1, "The shares come to %s heaps", heaps);
+    }
+
     private final int partsOfHeap;
+    private final double beyond;
 
     HeapShare(int partsOfHeap) {
+        this(partsOfHeap, 0);
+    }
+
+    HeapShare(int partsOfHeap, double beyond) {
         this.partsOfHeap = partsOfHeap;
+        this.beyond = beyond;
     }
 
     public long bytes() {

@@ -36,10 +36,10 @@ public final class RememberingLedger extends ForwardingLedger {
         }
     }
 
-    /** @param maxBytes about what it takes if every result is as large as it may be */
+    /** @param maxBytes about what it takes if every result has read as much as it may. Nearly all are names, of a tenth of that */
     public RememberingLedger(Ledger real, long maxBytes) {
         super(real);
-        this.slots = new Result[Math.clamp(maxBytes / (2 * MAX_BYTES_READ), 1, 1 << 20)];
+        this.slots = new Result[Math.clamp(maxBytes / MAX_BYTES_READ, 1, 1 << 20)];
         this.uses = new byte[slots.length];
     }
 

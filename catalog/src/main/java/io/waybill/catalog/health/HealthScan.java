@@ -49,8 +49,8 @@ public final class HealthScan {
 
     private static final int NAMES_PER_VIEW = 20_000;
 
-    /** So many are judged in about half a second. */
-    private static final int MAX_UNNOTED = 10_000;
+    /** So many are judged in about a fifth of a second. */
+    private static final int MAX_UNNOTED = 2000;
 
     private static final Comparator<Changed> BY_NAME = Comparator.comparing(
                     (Changed table) -> table.name().namespace().levels(), Arrays::compare)

@@ -98,8 +98,8 @@ class RememberedReadsTest {
     void aCrawlLeavesAResultThatIsInUse() {
         IntStream.range(0, 20).forEach(_ -> derive(ledger, LINE));
 
-        // Each of the 4,096 slots is asked for twice, on average.
-        for (int n = 0; n < 8192; n++) {
+        // Each slot is asked for twice, on average.
+        for (int n = 0; n < 16_384; n++) {
             derive(ledger, KeyTag.NAME.key().text("crawled" + n).pack());
         }
         runs.set(0);

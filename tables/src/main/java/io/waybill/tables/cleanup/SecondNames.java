@@ -1,8 +1,7 @@
 package io.waybill.tables.cleanup;
 
-import com.google.common.cache.CacheBuilder;
-import com.google.common.cache.CacheLoader;
-import com.google.common.cache.LoadingCache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.waybill.ledger.Edit;
 import io.waybill.protocol.FileNames;
 import io.waybill.tables.Refusal;
@@ -37,7 +36,8 @@ public final class SecondNames {
     private final LoadingCache<Long, NameIndex> indexes;
 
     public SecondNames(Warehouse warehouse) {
-        this.indexes = CacheBuilder.newBuilder().softValues().build(CacheLoader.from(() -> new NameIndex(warehouse)));
+        this.indexes =
+                Caffeine.newBuilder().executor(Runnable::run).softValues().build(_ -> new NameIndex(warehouse));
     }
 
     /**
@@ -106,7 +106,7 @@ public final class SecondNames {
         KnownDirectories used = KnownDirectories.before(draft);
         if (base != null && doubtful.stream().anyMatch(used::contain)) {
             base.looseFiles().forEach(compare);
-            NameIndex index = indexes.getUnchecked(base.id());
+            NameIndex index = indexes.get(base.id());
             index.search(base, draft.lineage(), doubtful, compare);
             index.advance(draft, brought);
         }

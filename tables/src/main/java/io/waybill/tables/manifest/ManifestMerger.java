@@ -2,7 +2,7 @@ package io.waybill.tables.manifest;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.cache.CacheBuilder;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.files.CriticalSection;
 import io.waybill.tables.files.StorageException;
@@ -91,7 +91,8 @@ public final class ManifestMerger {
                         + 400L * it.merge.sources.size());
         this.failed = caches.of(
                 "failed merges",
-                () -> CacheBuilder.newBuilder()
+                () -> Caffeine.newBuilder()
+                        .executor(Runnable::run)
                         .maximumSize(MAX_FAILED)
                         .expireAfterWrite(RETRY_FAILED_AFTER)
                         .<Object, Boolean>build()

@@ -2,8 +2,8 @@ package io.waybill.tables.state;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.primitives.Bytes;
 import java.util.Set;
 import org.apache.iceberg.SnapshotRef;
@@ -26,7 +26,7 @@ public final class WriteModes {
 
     /** For heads that would have to be decompressed. Versions that leave a branch alone share its object. */
     private final Cache<SnapshotRef, Boolean> olderHeads =
-            CacheBuilder.newBuilder().weakKeys().build();
+            Caffeine.newBuilder().executor(Runnable::run).weakKeys().build();
 
     /** Runs at every load, so it reads no row and parses nothing. */
     public ShownProperties of(TableState table, boolean isStreaming) {
