@@ -1,5 +1,6 @@
 package io.waybill.catalog;
 
+import io.waybill.catalog.quotas.QuotaMarks;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonFactory;
@@ -35,7 +36,6 @@ import io.waybill.catalog.names.NamespaceLocations;
 import io.waybill.catalog.names.Namespaces;
 import io.waybill.catalog.names.TableNames;
 import io.waybill.catalog.owner.Pipeline;
-import io.waybill.catalog.quotas.QuotaMarks;
 import io.waybill.catalog.tables.HistoryReads;
 import io.waybill.catalog.tables.JointLoad;
 import io.waybill.catalog.tables.TableReads;
@@ -346,8 +346,7 @@ public final class Catalog {
 
     private Reply serve(Request request) {
         Supplier<Reply> work = () -> Waits.during(
-                request.abandoned(),
-                () -> request.operation().mutates() ? change(QuotaMarks.withGroups(request)) : read(request));
+                request.abandoned(), () -> request.operation().mutates() ? change(QuotaMarks.withGroups(request)) : read(request));
         return request.redriven() ? memory.runSuspect(work) : memory.run(work);
     }
 

@@ -56,8 +56,6 @@ public final class Manifests {
                         "recent manifests",
                         () -> CacheBuilder.newBuilder()
                                 .weakKeys()
-                                // With several segments, identity hashes would decide what is evicted.
-                                .concurrencyLevel(1)
                                 .maximumWeight(cacheBytes / 5)
                                 .weigher((Manifest _, AvroFile file) -> 400 + (int) file.size())
                                 .build());
