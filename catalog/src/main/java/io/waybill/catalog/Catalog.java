@@ -1,6 +1,5 @@
 package io.waybill.catalog;
 
-import io.waybill.catalog.quotas.QuotaMarks;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonFactory;
@@ -36,6 +35,7 @@ import io.waybill.catalog.names.NamespaceLocations;
 import io.waybill.catalog.names.Namespaces;
 import io.waybill.catalog.names.TableNames;
 import io.waybill.catalog.owner.Pipeline;
+import io.waybill.catalog.quotas.QuotaMarks;
 import io.waybill.catalog.tables.HistoryReads;
 import io.waybill.catalog.tables.JointLoad;
 import io.waybill.catalog.tables.TableReads;
@@ -346,7 +346,8 @@ public final class Catalog {
 
     private Reply serve(Request request) {
         Supplier<Reply> work = () -> Waits.during(
-                request.abandoned(), () -> request.operation().mutates() ? change(QuotaMarks.withGroups(request)) : read(request));
+                request.abandoned(),
+                () -> request.operation().mutates() ? change(QuotaMarks.withGroups(request)) : read(request));
         return request.redriven() ? memory.runSuspect(work) : memory.run(work);
     }
 

@@ -1,30 +1,30 @@
 package io.waybill.catalog;
 
-import io.waybill.catalog.quotas.TableQuotas;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CountDownLatch;
-import io.waybill.ledger.Edit;
-import io.waybill.ledger.ForwardingLedger;
-import java.util.stream.Gatherers;
-import io.waybill.protocol.Headers;
-import java.util.stream.IntStream;
-import io.waybill.ledger.KeyTag;
-import java.util.List;
-import io.waybill.catalog.quotas.Quota;
-import io.waybill.catalog.quotas.QuotaMarks;
-import io.waybill.catalog.quotas.QuotaRows;
-import org.apache.iceberg.SchemaParser;
-import java.util.Set;
-import io.waybill.catalog.keys.Transaction;
-import com.google.common.util.concurrent.Uninterruptibles;
-import io.waybill.ledger.Verdict;
-import io.waybill.protocol.WarehouseId;
 import static io.waybill.catalog.TestCatalog.text;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.waybill.catalog.keys.Transaction;
+import io.waybill.catalog.quotas.Quota;
+import io.waybill.catalog.quotas.QuotaMarks;
+import io.waybill.catalog.quotas.QuotaRows;
+import io.waybill.catalog.quotas.TableQuotas;
 import io.waybill.ledger.Command;
+import io.waybill.ledger.Edit;
+import io.waybill.ledger.ForwardingLedger;
+import io.waybill.ledger.KeyTag;
+import io.waybill.ledger.Verdict;
+import io.waybill.protocol.Headers;
+import io.waybill.protocol.WarehouseId;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import org.apache.iceberg.SchemaParser;
 import org.junit.jupiter.api.Test;
 
 class TableQuotasTest {
@@ -48,7 +48,10 @@ class TableQuotasTest {
         create("earlier", Principal.ANONYMOUS);
         cap(Quota.EVERYONE, 5);
 
-        assertThat(createAtOnce()).containsOnly(200, 403).filteredOn(status -> status == 200).hasSize(4);
+        assertThat(createAtOnce())
+                .containsOnly(200, 403)
+                .filteredOn(status -> status == 200)
+                .hasSize(4);
         assertThat(used(Quota.EVERYONE)).isEqualTo(5);
     }
 
@@ -60,7 +63,9 @@ class TableQuotasTest {
         String over = "{\"name\": \"t\", \"metadata-location\": \"%s\", \"overwrite\": true}".formatted(file);
 
         assertThat(text(catalog.register("copy", file))).contains("The warehouse has reached its quota of 1 tables");
-        assertThat(catalog.send(Operation.CREATE_TABLE, "", definition("staged", true)).status()).isEqualTo(403);
+        assertThat(catalog.send(Operation.CREATE_TABLE, "", definition("staged", true))
+                        .status())
+                .isEqualTo(403);
         assertThat(catalog.send(Operation.REGISTER_TABLE, "", over).status()).isEqualTo(200);
         assertThat(catalog.send(Operation.DROP_TABLE, "t", "").status()).isEqualTo(204);
         assertThat(create("u", Principal.ANONYMOUS).status()).isEqualTo(200);
@@ -131,7 +136,8 @@ class TableQuotasTest {
         });
         return IntStream.range(0, CROWD)
                 .boxed()
-                .gather(Gatherers.mapConcurrent(CROWD, n -> create("t" + n, Principal.ANONYMOUS).status()))
+                .gather(Gatherers.mapConcurrent(
+                        CROWD, n -> create("t" + n, Principal.ANONYMOUS).status()))
                 .toList();
     }
 
@@ -139,7 +145,8 @@ class TableQuotasTest {
         return catalog.newNode(new ForwardingLedger(catalog.ledger) {
             @Override
             public CompletableFuture<Verdict> propose(Command command) {
-                if (command.edits().stream().noneMatch(edit -> edit instanceof Edit.Put put && put.key()[0] == KeyTag.NAME.value())) {
+                if (command.edits().stream()
+                        .noneMatch(edit -> edit instanceof Edit.Put put && put.key()[0] == KeyTag.NAME.value())) {
                     return super.propose(command);
                 }
                 return CompletableFuture.runAsync(step, Thread::startVirtualThread)
@@ -160,7 +167,8 @@ class TableQuotasTest {
     }
 
     private void cap(String holder, long tables, String... members) {
-        assertThat(catalog.ledger.propose(capping(holder, tables, members)).join()).isInstanceOf(Verdict.Applied.class);
+        assertThat(catalog.ledger.propose(capping(holder, tables, members)).join())
+                .isInstanceOf(Verdict.Applied.class);
     }
 
     private Command capping(String holder, long tables, String... members) {

@@ -1,7 +1,5 @@
 package io.waybill.cli;
 
-import io.waybill.cli.admin.QuotaCommands;
-import io.waybill.cli.admin.TopCommand;
 import io.waybill.cli.admin.BackupCommands;
 import io.waybill.cli.admin.ClusterCommands;
 import io.waybill.cli.admin.CutOverCommand;
@@ -15,9 +13,11 @@ import io.waybill.cli.admin.NamespaceCommands;
 import io.waybill.cli.admin.PrincipalCommands;
 import io.waybill.cli.admin.PropertiesCommand;
 import io.waybill.cli.admin.PublishCommand;
+import io.waybill.cli.admin.QuotaCommands;
 import io.waybill.cli.admin.SlowCommand;
 import io.waybill.cli.admin.StandbyCommands;
 import io.waybill.cli.admin.TableCommands;
+import io.waybill.cli.admin.TopCommand;
 import io.waybill.cli.admin.UpkeepCommands;
 import io.waybill.cli.admin.WarehouseCommands;
 import io.waybill.server.ConfigException;

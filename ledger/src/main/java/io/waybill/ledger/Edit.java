@@ -2,6 +2,7 @@ package io.waybill.ledger;
 
 import com.google.common.primitives.Longs;
 import org.jspecify.annotations.Nullable;
+
 /** One change that a command makes. Later edits of a command win over earlier ones. */
 public sealed interface Edit {
     record Put(byte[] key, byte[] value) implements Edit {}

@@ -1,6 +1,5 @@
 package io.waybill.ledger;
 
-import java.util.UUID;
 /**
  * The first byte of each key of a row or a note. All modules share one key space, so all take their tags from here. A tag
  * is stored, so it never changes and is never used again. docs/internals/storage-format.md says what follows each.

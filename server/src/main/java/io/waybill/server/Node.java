@@ -1,11 +1,8 @@
 package io.waybill.server;
 
-import io.waybill.server.quotas.QuotaApi;
-import io.waybill.server.quotas.QuotaBook;
-import com.google.common.collect.Sets;
-import io.waybill.server.quotas.Throttle;
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.vertx.core.Vertx;
@@ -47,6 +44,9 @@ import io.waybill.server.metrics.Metrics;
 import io.waybill.server.metrics.Overview;
 import io.waybill.server.metrics.StorageProbe;
 import io.waybill.server.metrics.Vitals;
+import io.waybill.server.quotas.QuotaApi;
+import io.waybill.server.quotas.QuotaBook;
+import io.waybill.server.quotas.Throttle;
 import io.waybill.server.routing.DryRun;
 import io.waybill.server.routing.Liveness;
 import io.waybill.server.routing.ReplyCache;
@@ -306,7 +306,13 @@ public final class Node implements AutoCloseable {
 
     private List<Route> routes(ClusterApi cluster, SpareKeys spareKeys) {
         List<Route> all = new ArrayList<>();
-        Service routed = metrics.atEntry(metrics.callers().atEntry(new Throttle(quotas, access::groupsOf, metrics.callers()::countOverQuota, Throttle.Timer.SYSTEM, router::route)));
+        Service routed = metrics.atEntry(metrics.callers()
+                .atEntry(new Throttle(
+                        quotas,
+                        access::groupsOf,
+                        metrics.callers()::countOverQuota,
+                        Throttle.Timer.SYSTEM,
+                        router::route)));
         all.addAll(cluster.routes());
         all.addAll(access.routes());
         all.addAll(new QuotaApi(raft, access, quotas).routes());

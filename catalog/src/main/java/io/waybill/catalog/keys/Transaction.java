@@ -1,6 +1,5 @@
 package io.waybill.catalog.keys;
 
-import java.util.Arrays;
 import io.waybill.catalog.events.Announcement;
 import io.waybill.catalog.events.Event;
 import io.waybill.ledger.Command;
@@ -12,6 +11,7 @@ import io.waybill.protocol.Problem;
 import io.waybill.tables.Invariant;
 import io.waybill.tables.Refusal;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,12 +1,12 @@
 package io.waybill.catalog.names;
 
-import io.waybill.ledger.Rows;
-import io.waybill.ledger.Unpacker;
 import io.waybill.catalog.Caller;
 import io.waybill.catalog.Clearance;
 import io.waybill.catalog.keys.Transaction;
 import io.waybill.ledger.KeyTag;
 import io.waybill.ledger.Packer;
+import io.waybill.ledger.Rows;
+import io.waybill.ledger.Unpacker;
 import io.waybill.protocol.Problem;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.state.RowKind;

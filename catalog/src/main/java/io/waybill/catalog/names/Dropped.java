@@ -1,9 +1,9 @@
 package io.waybill.catalog.names;
 
-import io.waybill.catalog.quotas.TableQuotas;
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
 import io.waybill.catalog.keys.Transaction;
+import io.waybill.catalog.quotas.TableQuotas;
 import io.waybill.ledger.BackupHolds;
 import io.waybill.ledger.Condition;
 import io.waybill.ledger.Edit;

@@ -1,6 +1,5 @@
 package io.waybill.catalog.owner;
 
-import io.waybill.catalog.quotas.TableQuotas;
 import static java.util.Objects.requireNonNull;
 
 import io.waybill.catalog.Caller;
@@ -22,6 +21,7 @@ import io.waybill.catalog.names.Overlaps;
 import io.waybill.catalog.names.Predecessors;
 import io.waybill.catalog.names.Protection;
 import io.waybill.catalog.names.Uuids;
+import io.waybill.catalog.quotas.TableQuotas;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Rows;
 import io.waybill.protocol.Problem;

@@ -1,16 +1,21 @@
 package io.waybill.catalog.quotas;
 
-import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Unpacker;
 import io.waybill.protocol.WarehouseId;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A cap on what is done in one warehouse. A limit that is null caps nothing.
  *
  * @param holder a principal, a group as grants spell it, or {@link #EVERYONE}
  */
-public record Quota(WarehouseId warehouse, String holder, @Nullable Long requestsPerSecond, @Nullable Long tables) {
+public record Quota(
+        WarehouseId warehouse,
+        String holder,
+        @Nullable Long requestsPerSecond,
+        @Nullable Long tables) {
     /** The holder of the quota on a warehouse as a whole. */
     public static final String EVERYONE = "";
 

@@ -1,10 +1,11 @@
 package io.waybill.catalog.quotas;
 
-import org.apache.iceberg.util.JsonUtil;
-import java.util.List;
-import java.util.Map;
 import io.waybill.catalog.Principal;
 import io.waybill.catalog.Request;
+import java.util.List;
+import java.util.Map;
+import org.apache.iceberg.util.JsonUtil;
+
 /** What the node that received a change tells its table's owner about quotas, among the request's parameters. */
 public final class QuotaMarks {
     private static final String OVER = "over-quota";
@@ -39,7 +40,8 @@ public final class QuotaMarks {
     public static Request byMemberOf(List<String> groups, Request request) {
         return groups.isEmpty()
                 ? request
-                : request.with(Map.of(GROUPS, JsonUtil.mapper().valueToTree(groups).toString()));
+                : request.with(
+                        Map.of(GROUPS, JsonUtil.mapper().valueToTree(groups).toString()));
     }
 
     /** Gives the request's principal those groups, on the owner. */

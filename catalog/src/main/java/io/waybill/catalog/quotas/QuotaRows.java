@@ -1,15 +1,16 @@
 package io.waybill.catalog.quotas;
 
-import java.util.ArrayList;
+import com.google.common.primitives.Longs;
+import io.waybill.catalog.keys.Transaction;
 import io.waybill.ledger.Edit;
 import io.waybill.ledger.FormatLevel;
 import io.waybill.ledger.KeyTag;
-import java.util.List;
-import com.google.common.primitives.Longs;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Rows;
-import io.waybill.catalog.keys.Transaction;
 import io.waybill.protocol.WarehouseId;
+import java.util.ArrayList;
+import java.util.List;
+
 /** The rows of all warehouses' quotas. They lie under one tag of the cluster's, so that a node finds them with one scan. */
 public final class QuotaRows {
     private static final byte[] VERSION = KeyTag.QUOTA.key().tag('v').pack();

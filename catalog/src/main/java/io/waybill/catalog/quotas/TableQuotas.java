@@ -1,29 +1,30 @@
 package io.waybill.catalog.quotas;
 
-import io.waybill.ledger.Condition;
-import io.waybill.catalog.names.Creator;
-import io.waybill.ledger.Edit;
-import java.util.HashMap;
-import java.util.List;
-import java.util.concurrent.atomic.LongAdder;
-import com.google.common.primitives.Longs;
-import java.util.Map;
 import com.google.common.collect.Maps;
-import io.waybill.catalog.names.Names;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import io.waybill.ledger.Packer;
+import com.google.common.primitives.Longs;
 import io.waybill.catalog.Principal;
+import io.waybill.catalog.keys.Transaction;
+import io.waybill.catalog.names.Creator;
+import io.waybill.catalog.names.Names;
+import io.waybill.catalog.warehouses.WarehouseLedger;
+import io.waybill.ledger.Condition;
+import io.waybill.ledger.Edit;
+import io.waybill.ledger.Packer;
+import io.waybill.ledger.Rows;
+import io.waybill.ledger.Unpacker;
 import io.waybill.protocol.Problem;
+import io.waybill.protocol.WarehouseId;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.state.RowKind;
-import io.waybill.ledger.Rows;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import io.waybill.catalog.keys.Transaction;
 import java.util.TreeSet;
-import io.waybill.ledger.Unpacker;
-import io.waybill.protocol.WarehouseId;
-import io.waybill.catalog.warehouses.WarehouseLedger;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Counts a warehouse's live tables for each quota that caps them. The command that gives a table its name or takes that
  * away {@linkplain Edit.Add adds} to the counters, and rests only on their having room. So creates do not contend, and none
@@ -61,7 +62,8 @@ public final class TableQuotas {
     /** Refuses a staged create early, before its engine writes the table's data. */
     public static void requireRoom(Transaction transaction, Principal creator) {
         inUse(transaction)
-                .ifPresent(counts -> counts.holdersFor(creator).forEach(holder -> counts.requireRoom(transaction, holder)));
+                .ifPresent(counts ->
+                        counts.holdersFor(creator).forEach(holder -> counts.requireRoom(transaction, holder)));
     }
 
     public static void drop(Transaction transaction, long tableId) {
@@ -104,7 +106,8 @@ public final class TableQuotas {
         Names.forEachTableId(rows, tableId -> {
             if (holder.equals(Quota.EVERYONE)
                     || enrolled.computeIfAbsent(
-                            creatorOf(tableId), creator -> read(enrolmentKey(creator)).contains(holder))
+                            creatorOf(tableId),
+                            creator -> read(enrolmentKey(creator)).contains(holder))
                     || read(holdersKey(tableId)).contains(holder)) {
                 tables.increment();
             }
@@ -155,7 +158,9 @@ public final class TableQuotas {
             throw new Refusal(
                     Problem.FORBIDDEN,
                     "%s has reached its quota of %d tables. Drop one, or have an admin raise it with `waybill quota`"
-                            .formatted(Quota.describe(holder), QuotaRows.find(rows, warehouse, holder).tables()));
+                            .formatted(
+                                    Quota.describe(holder),
+                                    QuotaRows.find(rows, warehouse, holder).tables()));
         }
     }
 

@@ -1,6 +1,5 @@
 package io.waybill.catalog.tables;
 
-import io.waybill.catalog.quotas.TableQuotas;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
@@ -30,6 +29,7 @@ import io.waybill.catalog.owner.Departure;
 import io.waybill.catalog.owner.Pipeline;
 import io.waybill.catalog.owner.TableChange;
 import io.waybill.catalog.owner.TableChange.Naming;
+import io.waybill.catalog.quotas.TableQuotas;
 import io.waybill.catalog.upkeep.TableChecks;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.UnavailableException;

@@ -2,6 +2,8 @@ package io.waybill.catalog.simulation;
 
 import java.lang.reflect.AccessibleObject;
 import java.lang.reflect.Method;
+import java.util.Arrays;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executor;
 
@@ -19,9 +21,10 @@ final class Jdk {
                 .newInstance(scheduler));
     }
 
+    /** An interpreted frame keeps an empty slot for a monitor that it has left, and a compiled one does not. */
     static boolean holdsMonitor() {
-        return WALKER.walk(frames ->
-                frames.anyMatch(frame -> call(() -> (Object[]) MONITORS.invoke(frame)).length > 0));
+        return WALKER.walk(frames -> frames.anyMatch(frame ->
+                Arrays.stream(call(() -> (Object[]) MONITORS.invoke(frame))).anyMatch(Objects::nonNull)));
     }
 
     private static <T extends AccessibleObject> T open(T member) {

@@ -1,15 +1,14 @@
 package io.waybill.cli.admin;
 
+import io.waybill.cli.Failure;
 import java.util.HashMap;
 import java.util.Map;
-import io.waybill.cli.Failure;
-import picocli.CommandLine.Mixin;
-import org.jspecify.annotations.Nullable;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.Optional;
-import picocli.CommandLine.Parameters;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 @Command(name = "quota", description = "Cap the requests and tables of a principal, a group or a warehouse.")
 public final class QuotaCommands {
@@ -28,8 +27,8 @@ public final class QuotaCommands {
     void set(
             @Mixin Remote remote,
             @Parameters(paramLabel = "HOLDER", arity = "0..1", description = HOLDER) @Nullable String holder,
-            @Option(names = "--requests", paramLabel = "N", description = "A second, on all nodes together.")
-                    @Nullable Long requests,
+            @Option(names = "--requests", paramLabel = "N", description = "A second, on all nodes together.") @Nullable
+                    Long requests,
             @Option(names = "--tables", paramLabel = "N", description = "Live tables.") @Nullable Long tables) {
         if (requests == null && tables == null) {
             throw new Failure.Usage("Give --requests, --tables or both.");

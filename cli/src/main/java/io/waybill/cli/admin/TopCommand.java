@@ -1,11 +1,11 @@
 package io.waybill.cli.admin;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import picocli.CommandLine.Mixin;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.DecimalNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.math.RoundingMode;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(name = "top", description = "Show who has cost the cluster most in the last minute, each second on average.")
@@ -29,7 +29,8 @@ public final class TopCommand implements Runnable {
         overview.path("nodes")
                 .valueStream()
                 .filter(node -> node.path("state").asText().equals("unreachable"))
-                .forEach(node -> remote.progress("Warning: " + node.path("id").asText() + " did not answer, and is left out."));
+                .forEach(node ->
+                        remote.progress("Warning: " + node.path("id").asText() + " did not answer, and is left out."));
     }
 
     private static void round(ObjectNode row) {
@@ -37,10 +38,12 @@ public final class TopCommand implements Runnable {
                 .filter(field -> field.getValue().isNumber())
                 .forEach(field -> field.setValue(DecimalNode.valueOf(field.getValue()
                         .decimalValue()
-                        .setScale(switch (field.getKey()) {
-                            case "cores" -> 3;
-                            case "bytes" -> 0;
-                            default -> 1;
-                        }, RoundingMode.HALF_UP))));
+                        .setScale(
+                                switch (field.getKey()) {
+                                    case "cores" -> 3;
+                                    case "bytes" -> 0;
+                                    default -> 1;
+                                },
+                                RoundingMode.HALF_UP))));
     }
 }

@@ -1,31 +1,31 @@
 package io.waybill.harness.protocol;
 
-import java.util.HashMap;
-import java.util.Map;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
-import io.waybill.blob.BlobService;
-import java.time.Duration;
-import org.apache.iceberg.exceptions.ForbiddenException;
-import io.waybill.protocol.Headers;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import io.waybill.catalog.Lake;
-import java.util.List;
-import java.nio.file.Path;
-import org.apache.iceberg.rest.RESTCatalog;
-import java.util.stream.Stream;
-import org.apache.iceberg.catalog.TableIdentifier;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import java.util.UUID;
 import static io.waybill.harness.protocol.SecureCluster.ADMIN;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.waybill.blob.BlobService;
+import io.waybill.catalog.Lake;
+import io.waybill.protocol.Headers;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.Transaction;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.exceptions.ForbiddenException;
+import org.apache.iceberg.rest.RESTCatalog;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Three secured nodes. Each test has a namespace and a principal of the same name, which may write there. */
 class QuotasTest {
@@ -36,7 +36,8 @@ class QuotasTest {
     private static Rest admin;
 
     private final String name = "job" + UUID.randomUUID().toString().substring(0, 8);
-    private final String credential = cluster.waybill("principal", "add", name).get("credential").asText();
+    private final String credential =
+            cluster.waybill("principal", "add", name).get("credential").asText();
     private final String token = cluster.token(credential);
     private final String tables = "/v1/namespaces/" + name + "/tables";
 
@@ -54,7 +55,9 @@ class QuotasTest {
         admin = cluster.withToken(cluster.token(ADMIN), 0);
         await("the cluster's format")
                 .atMost(Duration.ofMinutes(1))
-                .until(() -> admin.post(QUOTAS, "{\"holder\": \"oidc:none\", \"tables\": 1}").status() == 200);
+                .until(() -> admin.post(QUOTAS, "{\"holder\": \"oidc:none\", \"tables\": 1}")
+                                .status()
+                        == 200);
     }
 
     @AfterAll
@@ -74,12 +77,15 @@ class QuotasTest {
 
             Rest.Answer refused = await().atMost(Duration.ofMinutes(1))
                     .pollInterval(Duration.ofMillis(1))
-                    .until(() -> rest.post(tables + "/t", Bodies.commit(Bodies.setProperty(1))), it -> it.status() != 200);
+                    .until(
+                            () -> rest.post(tables + "/t", Bodies.commit(Bodies.setProperty(1))),
+                            it -> it.status() != 200);
 
             assertThat(refused.error()).isEqualTo("429 TooManyRequestsException");
             assertThat(refused.text()).contains("'" + name + "' has used up its quota of 1 requests a second");
             assertThat(refused.header("Retry-After")).isNotNull();
-            assertThat(Stream.generate(() -> rest.post(tables + "/t", keyless.body())).limit(5))
+            assertThat(Stream.generate(() -> rest.post(tables + "/t", keyless.body()))
+                            .limit(5))
                     .allMatch(answer -> answer.status() == 200 && answer.replayed());
             assertThat(admin.get(tables + "/t").status()).isEqualTo(200);
 
@@ -92,11 +98,15 @@ class QuotasTest {
                             && row.path("over-quota").isNumber()
                             && row.path("requests").asDouble() > 0);
             assertThat(admin.get("/v1/admin/overview").json().path("principals"))
-                    .anyMatch(row -> row.path("over-quota").asDouble() > 0 && row.path("cores").asDouble() > 0);
-            assertThat(cluster.withToken(cluster.token(ADMIN), 1).get("/metrics").text())
+                    .anyMatch(row -> row.path("over-quota").asDouble() > 0
+                            && row.path("cores").asDouble() > 0);
+            assertThat(cluster.withToken(cluster.token(ADMIN), 1)
+                            .get("/metrics")
+                            .text())
                     .containsPattern("waybill_over_quota_total [1-9]")
                     .contains("waybill_principal_cores{principal=\"" + name + "\"}");
-            assertThat(cluster.waybill("top", "--warehouses").findValuesAsText("name")).contains("default");
+            assertThat(cluster.waybill("top", "--warehouses").findValuesAsText("name"))
+                    .contains("default");
         });
     }
 
@@ -108,7 +118,9 @@ class QuotasTest {
             Transaction staged = stock.newCreateTableTransaction(TableIdentifier.of(name, "b"), Commit.SCHEMA);
             staged.newFastAppend().appendFile(Lake.file(staged.table())).commit();
 
-            assertThat(cluster.waybill("quota", "set", "group:" + name, "--tables", "1").path("tables-used").asLong())
+            assertThat(cluster.waybill("quota", "set", "group:" + name, "--tables", "1")
+                            .path("tables-used")
+                            .asLong())
                     .isOne();
 
             assertThatThrownBy(staged::commitTransaction)
@@ -127,7 +139,9 @@ class QuotasTest {
         Rest member = cluster.withToken(
                 provider.sign(provider.claims(name, Duration.ofHours(1)).claim("groups", List.of(name))), 0);
 
-        assertThat(IntStream.range(0, 8).mapToObj(n -> member.post(tables, Bodies.createTable("t" + n, 1)).status()))
+        assertThat(IntStream.range(0, 8)
+                        .mapToObj(n -> member.post(tables, Bodies.createTable("t" + n, 1))
+                                .status()))
                 .containsExactly(200, 200, 200, 200, 200, 200, 403, 403);
     }
 
@@ -139,7 +153,8 @@ class QuotasTest {
             team.addJob("etl", "write");
             cluster.waybill("quota", "set", "--tables", "1", "--warehouse", team.name);
 
-            assertThat(team.waybill("quota", "set", "etl", "--requests", "50").output()).contains(team.name + "/etl");
+            assertThat(team.waybill("quota", "set", "etl", "--requests", "50").output())
+                    .contains(team.name + "/etl");
             assertThat(team.waybill("quota", "remove").err()).contains("needs the grant");
             assertThat(team.rest(0).get(QUOTAS).status()).isEqualTo(403);
             assertThat(team.get("admin/quotas").findValuesAsText("holder")).containsExactly("", team.name + "/etl");
@@ -168,7 +183,8 @@ class QuotasTest {
                                 "{\"holder\": \"admin\", \"tables\": null}")
                         .map(body -> admin.post(QUOTAS, body).status()))
                 .containsOnly(400);
-        assertThat(cluster.withToken(token, 0).post(QUOTAS, "{\"tables\": 1}").status()).isEqualTo(403);
+        assertThat(cluster.withToken(token, 0).post(QUOTAS, "{\"tables\": 1}").status())
+                .isEqualTo(403);
         assertThat(admin.get(QUOTAS).text()).isEqualTo(before);
     }
 }

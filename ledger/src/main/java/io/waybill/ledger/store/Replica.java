@@ -226,7 +226,8 @@ public sealed class Replica permits Store {
             case Edit.Delete(byte[] key) -> batch.delete(Space.ROWS, key);
             case Edit.DeleteRange(byte[] from, byte[] to) -> batch.deleteRange(Space.ROWS, from, to);
             case Edit.Add add ->
-                batch.put(Space.ROWS, add.key(), add.appliedTo(batch.over(backend).get(Space.ROWS, add.key())));
+                batch.put(
+                        Space.ROWS, add.key(), add.appliedTo(batch.over(backend).get(Space.ROWS, add.key())));
             case Edit.Note(byte[] key, byte[] value) -> Notes.add(batch, key, value, timeMillis);
             case Edit.Append(byte[] value) -> feed.append(value, index, timeMillis);
         }

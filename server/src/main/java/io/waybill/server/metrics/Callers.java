@@ -1,30 +1,30 @@
 package io.waybill.server.metrics;
 
-import java.util.ArrayList;
-import java.util.stream.Collectors;
-import java.util.Comparator;
-import java.util.concurrent.ConcurrentHashMap;
-import java.time.Duration;
 import com.google.common.collect.EvictingQueue;
-import java.util.function.Function;
-import io.micrometer.core.instrument.FunctionCounter;
-import java.util.List;
-import java.util.concurrent.atomic.LongAdder;
-import java.util.Map;
 import com.google.common.collect.Maps;
-import io.micrometer.core.instrument.binder.MeterBinder;
+import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import io.waybill.protocol.Problem;
-import java.util.Queue;
-import io.waybill.catalog.Request;
-import io.waybill.server.api.Service;
-import java.util.stream.Stream;
-import io.waybill.protocol.WarehouseId;
 import io.micrometer.core.instrument.MultiGauge;
 import io.micrometer.core.instrument.Tags;
+import io.micrometer.core.instrument.binder.MeterBinder;
+import io.waybill.catalog.Request;
+import io.waybill.protocol.Problem;
+import io.waybill.protocol.WarehouseId;
+import io.waybill.server.api.Service;
 import io.waybill.server.scheduler.Usage;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Who has asked how much of this node in the last minute, by principal and by warehouse. */
 public final class Callers implements MeterBinder {
@@ -59,13 +59,16 @@ public final class Callers implements MeterBinder {
         }
 
         Use times(double factor) {
-            return new Use(name, requests * factor, overloaded * factor, overQuota * factor, cores * factor, bytes * factor);
+            return new Use(
+                    name, requests * factor, overloaded * factor, overQuota * factor, cores * factor, bytes * factor);
         }
 
         /** Adds up those of each name, and gives the costliest first. */
         static List<Use> top(Stream<Use> uses) {
             return uses.collect(Collectors.toMap(Use::name, use -> use, Use::plus)).values().stream()
-                    .sorted(Comparator.comparingDouble(Use::cores).thenComparingDouble(Use::requests).reversed())
+                    .sorted(Comparator.comparingDouble(Use::cores)
+                            .thenComparingDouble(Use::requests)
+                            .reversed())
                     .limit(MOST_SHOWN)
                     .toList();
         }
@@ -135,7 +138,8 @@ public final class Callers implements MeterBinder {
     @Override
     public synchronized void bindTo(MeterRegistry registry) {
         cores = MultiGauge.builder("waybill.principal.cores")
-                .description("The estimated cores that each of this node's ten costliest principals took in the last minute")
+                .description(
+                        "The estimated cores that each of this node's ten costliest principals took in the last minute")
                 .register(registry);
         FunctionCounter.builder("waybill.over.quota", overQuota, LongAdder::sum)
                 .description("Requests that were refused for a quota of requests")
@@ -152,14 +156,16 @@ public final class Callers implements MeterBinder {
 
     private synchronized List<Use> lastMinute(Function<Slice, List<Use>> kind) {
         double seconds = slices.size() * SLICE.toSeconds();
-        return Use.top(slices.stream().flatMap(slice -> kind.apply(slice).stream()).map(use -> use.times(1 / seconds)));
+        return Use.top(
+                slices.stream().flatMap(slice -> kind.apply(slice).stream()).map(use -> use.times(1 / seconds)));
     }
 
     /** The scheduler counts from 0 again for a principal that it had forgotten. */
     private Use sinceLastSlice(Usage now) {
         Usage seen = usageSeen.get(now.principal());
         Usage before = seen != null && seen.costNanos() <= now.costNanos() ? seen : new Usage("", 0, 0, 0, 0);
-        return new Use(now.principal(), 0, 0, 0, (now.costNanos() - before.costNanos()) / 1e9, now.bytes() - before.bytes());
+        return new Use(
+                now.principal(), 0, 0, 0, (now.costNanos() - before.costNanos()) / 1e9, now.bytes() - before.bytes());
     }
 
     private Counts countsOf(Request request) {

@@ -1,8 +1,5 @@
 package io.waybill.server.metrics;
 
-import org.jspecify.annotations.Nullable;
-import io.waybill.server.scheduler.Scheduler;
-import io.waybill.protocol.WarehouseId;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
@@ -22,9 +19,11 @@ import io.waybill.catalog.Request;
 import io.waybill.catalog.owner.Stages;
 import io.waybill.catalog.owner.Stages.Stage;
 import io.waybill.protocol.Headers;
+import io.waybill.protocol.WarehouseId;
 import io.waybill.server.api.Service;
 import io.waybill.server.http.Route;
 import io.waybill.server.http.Route.Access;
+import io.waybill.server.scheduler.Scheduler;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -41,6 +40,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Watches requests pass, from outside the catalog. No label names a table or a writer, so the series stay few. */
 public final class Metrics implements AutoCloseable {
@@ -100,7 +100,8 @@ public final class Metrics implements AutoCloseable {
     public void watchCallers(Scheduler scheduler, Function<WarehouseId, @Nullable String> nameOf) {
         watch(callers);
         long pause = Callers.SLICE.toSeconds();
-        var _ = clock.scheduleAtFixedRate(() -> callers.endSlice(scheduler.usage().join(), nameOf), pause, pause, SECONDS);
+        var _ = clock.scheduleAtFixedRate(
+                () -> callers.endSlice(scheduler.usage().join(), nameOf), pause, pause, SECONDS);
     }
 
     public void watch(MeterBinder gauges) {

@@ -168,8 +168,8 @@ public final class Overview {
                 withTables ? metrics.busiestTables() : List.of(),
                 vitals.recent(),
                 withTables ? starving() : List.of(),
- withTables ? metrics.callers().principals() : List.of(),
- withTables ? metrics.callers().warehouses() : List.of());
+                withTables ? metrics.callers().principals() : List.of(),
+                withTables ? metrics.callers().warehouses() : List.of());
     }
 
     /** Once a table has another owner, this node cannot tell whether its writers have committed. */
@@ -200,8 +200,10 @@ public final class Overview {
                 top(reports.values(), Report::warehouses));
     }
 
-    private static List<Callers.Use> top(Collection<Report> reports, Function<Report, @Nullable List<Callers.Use>> kind) {
-        return Callers.Use.top(reports.stream().map(kind).filter(Objects::nonNull).flatMap(List::stream));
+    private static List<Callers.Use> top(
+            Collection<Report> reports, Function<Report, @Nullable List<Callers.Use>> kind) {
+        return Callers.Use.top(
+                reports.stream().map(kind).filter(Objects::nonNull).flatMap(List::stream));
     }
 
     /** By id, the reports of those who answer promptly. */

@@ -1,31 +1,32 @@
 package io.waybill.server.quotas;
 
-import io.waybill.server.security.AccessControl;
-import com.fasterxml.jackson.databind.node.ArrayNode;
-import io.waybill.server.http.Call;
-import io.waybill.ledger.Command;
-import io.waybill.ledger.FormatLevel;
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.fasterxml.jackson.databind.JsonNode;
-import org.apache.iceberg.util.JsonUtil;
-import io.waybill.ledger.Ledger;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.waybill.tables.files.Parallel;
+import io.waybill.catalog.keys.Transaction;
 import io.waybill.catalog.quotas.Quota;
 import io.waybill.catalog.quotas.QuotaRows;
-import io.waybill.server.http.Route;
-import io.waybill.ledger.Rows;
-import java.util.Set;
 import io.waybill.catalog.quotas.TableQuotas;
-import io.waybill.catalog.keys.Transaction;
+import io.waybill.catalog.warehouses.WarehouseLedger;
+import io.waybill.ledger.Command;
+import io.waybill.ledger.FormatLevel;
+import io.waybill.ledger.Ledger;
+import io.waybill.ledger.Rows;
 import io.waybill.ledger.UnavailableException;
 import io.waybill.ledger.Verdict;
-import io.waybill.server.security.WarehouseAccess;
 import io.waybill.protocol.WarehouseId;
-import io.waybill.catalog.warehouses.WarehouseLedger;
-import static com.google.common.base.Preconditions.checkArgument;
+import io.waybill.server.http.Call;
+import io.waybill.server.http.Route;
+import io.waybill.server.security.AccessControl;
+import io.waybill.server.security.WarehouseAccess;
+import io.waybill.tables.files.Parallel;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.iceberg.util.JsonUtil;
+import org.jspecify.annotations.Nullable;
 
 /** A warehouse's admins cap its principals and groups. Only the cluster's cap the warehouse itself. */
 public final class QuotaApi {
@@ -67,7 +68,9 @@ public final class QuotaApi {
         checkArgument(
                 body.isObject()
                         && (body.has(REQUESTS) || body.has(TABLES))
-                        && body.propertyStream().map(Map.Entry::getKey).allMatch(Set.of(HOLDER, REQUESTS, TABLES)::contains),
+                        && body.propertyStream()
+                                .map(Map.Entry::getKey)
+                                .allMatch(Set.of(HOLDER, REQUESTS, TABLES)::contains),
                 "The body is a JSON object with '%s', '%s' or both, and with '%s' unless the warehouse is meant",
                 REQUESTS,
                 TABLES,
@@ -101,14 +104,21 @@ public final class QuotaApi {
         WarehouseId warehouse = call.warehouse();
         checkArgument(FormatLevel.inForce(rows).hasQuotas(), "Quotas need release 0.6.0 on every node");
         String holder = rules.holderIn(warehouse, body.has(HOLDER) ? call.field(HOLDER) : Quota.EVERYONE, transaction);
-        rules.requireAdmin(holder.equals(Quota.EVERYONE) ? WarehouseId.FIRST : warehouse, call.principal(), transaction);
+        rules.requireAdmin(
+                holder.equals(Quota.EVERYONE) ? WarehouseId.FIRST : warehouse, call.principal(), transaction);
         QuotaRows.begin(transaction);
         Quota before = QuotaRows.find(rows, warehouse, holder);
         Quota after = new Quota(
-                warehouse, holder, limit(body, REQUESTS, 1, before.requestsPerSecond()), limit(body, TABLES, 0, before.tables()));
+                warehouse,
+                holder,
+                limit(body, REQUESTS, 1, before.requestsPerSecond()),
+                limit(body, TABLES, 0, before.tables()));
         if (before.isNone()) {
             checkArgument(!after.isNone(), "%s has no quota", Quota.describe(holder));
-            checkArgument(holder.equals(Quota.EVERYONE) || rules.knows(holder), "There is no principal or group '%s'", holder);
+            checkArgument(
+                    holder.equals(Quota.EVERYONE) || rules.knows(holder),
+                    "There is no principal or group '%s'",
+                    holder);
             checkArgument(
                     QuotaRows.in(rows, warehouse).size() < MOST_IN_A_WAREHOUSE,
                     "A warehouse has %s quotas at most",

@@ -1,22 +1,23 @@
 package io.waybill.server.quotas;
 
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import java.util.HashMap;
-import io.waybill.ledger.Ledger;
-import java.util.function.LongSupplier;
-import java.util.Map;
 import com.google.common.collect.Maps;
-import io.waybill.ledger.Messenger;
-import org.jspecify.annotations.Nullable;
-import io.waybill.ledger.Packer;
 import io.waybill.catalog.quotas.Quota;
 import io.waybill.catalog.quotas.QuotaRows;
+import io.waybill.ledger.Ledger;
+import io.waybill.ledger.Messenger;
+import io.waybill.ledger.Packer;
 import io.waybill.ledger.Rows;
-import java.util.Set;
-import java.util.function.Supplier;
 import io.waybill.ledger.Unpacker;
 import io.waybill.protocol.WarehouseId;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
 /** A node's copy of the quotas, with their buckets. Requests read it without waiting. */
 public final class QuotaBook {
     /** Between two calls of {@link #tick}. */

@@ -1,28 +1,29 @@
 package io.waybill.server.quotas;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.waybill.catalog.Deadline;
-import java.util.concurrent.Executor;
-import java.util.function.Function;
+import io.waybill.catalog.Operation;
+import io.waybill.catalog.Principal;
+import io.waybill.catalog.Reply;
+import io.waybill.catalog.Request;
+import io.waybill.catalog.quotas.Quota;
+import io.waybill.catalog.quotas.QuotaMarks;
+import io.waybill.protocol.Problem;
+import io.waybill.protocol.WarehouseId;
+import io.waybill.server.api.Service;
+import io.waybill.server.http.Rejection;
+import io.waybill.server.http.Threads;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
-import io.waybill.catalog.Operation;
-import io.waybill.catalog.Principal;
-import io.waybill.protocol.Problem;
-import io.waybill.catalog.quotas.Quota;
-import io.waybill.catalog.quotas.QuotaMarks;
-import io.waybill.server.http.Rejection;
-import io.waybill.catalog.Reply;
-import io.waybill.catalog.Request;
-import io.waybill.server.api.Service;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
-import io.waybill.server.http.Threads;
-import io.waybill.protocol.WarehouseId;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
+import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * Holds requests to their quotas, on the node that received them. One that is a little early waits, so a client that
@@ -32,7 +33,11 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  * @param refused hears of each refusal
  */
 public record Throttle(
-        QuotaBook book, Function<Principal, List<String>> groupsOf, Consumer<Request> refused, Timer timer, Service next)
+        QuotaBook book,
+        Function<Principal, List<String>> groupsOf,
+        Consumer<Request> refused,
+        Timer timer,
+        Service next)
         implements Service {
     private static final long LONGEST_WAIT = SECONDS.toNanos(1);
 
@@ -78,7 +83,11 @@ public record Throttle(
         }
         buckets.forEach(bucket -> bucket.take(now));
         Request marked = isChange
-                ? QuotaMarks.byMemberOf(groups.stream().filter(group -> book.capsTables(warehouse, group)).toList(), request)
+                ? QuotaMarks.byMemberOf(
+                        groups.stream()
+                                .filter(group -> book.capsTables(warehouse, group))
+                                .toList(),
+                        request)
                 : request;
         return wait == 0
                 ? next.handle(marked)
@@ -88,7 +97,8 @@ public record Throttle(
 
     /** A change that the grants forbid may be any stranger's, and must not use up what the warehouse's own need. */
     private static Set<String> holdersOf(Request request, List<String> groups) {
-        Set<String> holders = new LinkedHashSet<>(List.of(request.caller().principal().name()));
+        Set<String> holders =
+                new LinkedHashSet<>(List.of(request.caller().principal().name()));
         holders.addAll(groups);
         if (request.caller().denial() == null) {
             holders.add(Quota.EVERYONE);

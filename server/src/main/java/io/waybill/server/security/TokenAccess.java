@@ -113,7 +113,10 @@ public final class TokenAccess implements AccessControl {
 
     @Override
     public List<String> groupsOf(Principal principal) {
-        return rules.held().holdersFor(principal).stream().skip(1).map(Rules.Holder::name).toList();
+        return rules.held().holdersFor(principal).stream()
+                .skip(1)
+                .map(Rules.Holder::name)
+                .toList();
     }
 
     @Override

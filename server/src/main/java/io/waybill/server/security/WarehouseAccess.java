@@ -1,9 +1,5 @@
 package io.waybill.server.security;
 
-import java.util.stream.Collectors;
-import java.util.Map;
-import java.util.Set;
-import java.util.stream.Stream;
 import io.waybill.catalog.Principal;
 import io.waybill.catalog.keys.Transaction;
 import io.waybill.catalog.warehouses.WarehouseRow;
@@ -14,6 +10,10 @@ import io.waybill.server.security.Grant.Level;
 import io.waybill.server.security.RuleRows.Account;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What the rules say about whole warehouses, and what becomes of the rules when one ends. */
@@ -75,8 +75,12 @@ public final class WarehouseAccess {
             return Set.of();
         }
         Map<String, Account> accounts = rules.accounts();
-        return (Membership.isGroup(holder) ? rules.membersOf(holder).stream().map(Membership::member) : Stream.of(holder))
-                .map(name -> accounts.containsKey(name) ? accounts.get(name).principal().id() : name)
+        return (Membership.isGroup(holder)
+                        ? rules.membersOf(holder).stream().map(Membership::member)
+                        : Stream.of(holder))
+                .map(name -> accounts.containsKey(name)
+                        ? accounts.get(name).principal().id()
+                        : name)
                 .collect(Collectors.toSet());
     }
 

@@ -96,7 +96,11 @@ public final class OpenWarehouses implements AutoCloseable {
                 ? WarehouseRow.FIRST
                 : open != null
                         ? open.row.name()
-                        : rows.stream().filter(row -> row.id().equals(id)).map(WarehouseRow::name).findAny().orElse(null);
+                        : rows.stream()
+                                .filter(row -> row.id().equals(id))
+                                .map(WarehouseRow::name)
+                                .findAny()
+                                .orElse(null);
     }
 
     /** Opens a warehouse for background work, unless it has no tables or this node cannot serve it. */

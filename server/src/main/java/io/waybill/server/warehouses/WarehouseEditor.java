@@ -1,6 +1,5 @@
 package io.waybill.server.warehouses;
 
-import io.waybill.catalog.quotas.QuotaRows;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.stream.Collectors.toSet;
 
@@ -9,6 +8,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.waybill.catalog.Drills;
 import io.waybill.catalog.Principal;
 import io.waybill.catalog.keys.Transaction;
+import io.waybill.catalog.quotas.QuotaRows;
 import io.waybill.catalog.warehouses.WarehouseRow;
 import io.waybill.catalog.warehouses.WarehouseRows;
 import io.waybill.ledger.FormatLevel;

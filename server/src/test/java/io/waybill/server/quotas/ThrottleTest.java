@@ -1,33 +1,33 @@
 package io.waybill.server.quotas;
 
-import java.util.ArrayList;
-import io.waybill.catalog.Caller;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
-import java.util.HashMap;
-import java.util.stream.IntStream;
-import io.waybill.ledger.Ledger;
-import java.util.List;
-import java.util.Map;
-import io.waybill.ledger.memory.MemoryLedger;
-import io.waybill.ledger.Messenger;
-import org.apache.iceberg.catalog.Namespace;
-import io.waybill.catalog.Operation;
-import io.waybill.catalog.quotas.Quota;
-import io.waybill.catalog.quotas.QuotaMarks;
-import io.waybill.catalog.quotas.QuotaRows;
-import io.waybill.server.http.Rejection;
-import io.waybill.catalog.Reply;
-import io.waybill.catalog.Request;
-import java.util.Set;
-import com.google.common.collect.Sets;
-import java.nio.charset.StandardCharsets;
-import io.waybill.catalog.keys.Transaction;
-import java.util.UUID;
-import io.waybill.protocol.WarehouseId;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Sets;
+import io.waybill.catalog.Caller;
+import io.waybill.catalog.Operation;
+import io.waybill.catalog.Reply;
+import io.waybill.catalog.Request;
+import io.waybill.catalog.keys.Transaction;
+import io.waybill.catalog.quotas.Quota;
+import io.waybill.catalog.quotas.QuotaMarks;
+import io.waybill.catalog.quotas.QuotaRows;
+import io.waybill.ledger.Ledger;
+import io.waybill.ledger.Messenger;
+import io.waybill.ledger.memory.MemoryLedger;
+import io.waybill.protocol.WarehouseId;
+import io.waybill.server.http.Rejection;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.apache.iceberg.catalog.Namespace;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -79,7 +79,9 @@ class ThrottleTest {
         cap("group:team", 5);
         cap(Quota.EVERYONE, 10);
 
-        List<Reply> replies = IntStream.range(0, 100).mapToObj(n -> send(0, Operation.LOAD_TABLE, "member" + n)).toList();
+        List<Reply> replies = IntStream.range(0, 100)
+                .mapToObj(n -> send(0, Operation.LOAD_TABLE, "member" + n))
+                .toList();
 
         assertThat(served).hasSize(10);
         assertThat(new String(replies.getLast().body(), StandardCharsets.UTF_8))
@@ -99,7 +101,9 @@ class ThrottleTest {
         assertThat(send(0, Operation.LOAD_TABLE, "etl").status()).isEqualTo(429);
         send(0, Operation.COMMIT_TABLE, "etl");
         assertThat(QuotaMarks.isOver(served.getLast())).isFalse();
-        assertThat(send(0, Operation.COMMIT_TABLE, "etl").status()).as("the owner's answer").isEqualTo(204);
+        assertThat(send(0, Operation.COMMIT_TABLE, "etl").status())
+                .as("the owner's answer")
+                .isEqualTo(204);
         assertThat(QuotaMarks.isOver(served.getLast())).isTrue();
     }
 
@@ -108,7 +112,10 @@ class ThrottleTest {
         start(1);
         cap(Quota.EVERYONE, 1);
         Request change = request(Operation.COMMIT_TABLE, "stranger");
-        IntStream.range(0, 10).forEach(_ -> nodes.getFirst().handle(change.by(change.caller().deny("No"))).join());
+        IntStream.range(0, 10)
+                .forEach(_ -> nodes.getFirst()
+                        .handle(change.by(change.caller().deny("No")))
+                        .join());
 
         assertThat(send(0, Operation.LOAD_TABLE, "etl").status()).isEqualTo(204);
         assertThatThrownBy(() -> nodes.getFirst().handle(QuotaMarks.byMemberOf(List.of("group:rival"), change)))
@@ -165,6 +172,11 @@ class ThrottleTest {
 
     private static Request request(Operation operation, String principal) {
         return new Request(
-                operation, Namespace.empty(), "t", Map.of(), new byte[0], new Caller(principal, "", null, new UUID(0, 0), null));
+                operation,
+                Namespace.empty(),
+                "t",
+                Map.of(),
+                new byte[0],
+                new Caller(principal, "", null, new UUID(0, 0), null));
     }
 }
