@@ -95,9 +95,10 @@ record Connection(String to, Lane lane, Channel channel) {
             @Override
             public void write(ChannelHandlerContext context, Object frame, ChannelPromise written) {
                 boolean matches = reach(topic, "code").equals(((Frame) frame).code());
-                var _ = matches && held.complete(() -> context.writeAndFlush(frame))
-                        ? written.setSuccess()
-                        : context.write(frame, written);
+                Runnable send = () -> {
+                    var _ = context.writeAndFlush(frame);
+                };
+                var _ = matches && held.complete(send) ? written.setSuccess() : context.write(frame, written);
             }
         });
         return held;
