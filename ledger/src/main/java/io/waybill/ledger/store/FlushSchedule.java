@@ -10,7 +10,7 @@ final class FlushSchedule {
     static final Duration INTERVAL = Duration.ofSeconds(10);
 
     /** Less is applied in a moment, and every few flushes cost a compaction, however small they are. */
-    static final long LEAST_BYTES = 6 << 20;
+    static final long LEAST_BYTES = 16 << 20;
 
     private long flushedAt;
     private long bytes;
