@@ -252,8 +252,7 @@ public final class Catalog {
                     : leases.watch(table, request, () -> lender.serve(table, request, () -> serve(request)));
             return request.relayed() ? reply : Irrevocable.onceArchived(reply, ledger);
         } catch (Refusal refusal) {
-            Reply reply = Replies.refusal(refusal);
-            return refusal.problem() == Problem.OVERLOADED ? reply.with("Retry-After", 1) : reply;
+            return Replies.refusal(refusal);
         } catch (QuotaMarks.OverQuota e) {
             return Reply.error(Problem.OVERLOADED, String.valueOf(e.getMessage()));
         } catch (AccessChangedException e) {
@@ -263,10 +262,10 @@ public final class Catalog {
                     .with(LeftGrants.IN_THE_WAY, true);
         } catch (NoRoom noRoom) {
             // A body is parsed before its key is looked up, and a 429 would say that nothing was changed.
-            Reply reply = !noRoom.isForGood() && decider.hasSeen(request.caller())
+            return !noRoom.isForGood() && decider.hasSeen(request.caller())
                     ? Reply.error(Problem.UNAVAILABLE, "The node has no memory for this resend (limits.working)")
+                            .with("Retry-After", 1)
                     : Reply.error(noRoom.problem(), noRoom.reason());
-            return noRoom.isForGood() ? reply : reply.with("Retry-After", 1);
         } catch (UnavailableException | StorageException e) {
             return Reply.error(Problem.UNAVAILABLE, String.valueOf(e.getMessage()));
         } catch (RuntimeException e) {

@@ -85,7 +85,6 @@ class WorkingMemoryTest {
 
         Reply refused = catalog.owner.handle(second);
         assertThat(refused.status()).isEqualTo(429);
-        assertThat(refused.headers()).containsKey("Retry-After");
         assertThat(catalog.send(Operation.APPEND, "t", appendOf(100)).status()).isEqualTo(200);
 
         resume.complete(null);

@@ -10,6 +10,7 @@ import io.waybill.catalog.Deadline;
 import io.waybill.catalog.Operation;
 import io.waybill.catalog.Reply;
 import io.waybill.catalog.Request;
+import io.waybill.protocol.Problem;
 import io.waybill.server.http.Listener;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -142,6 +143,19 @@ class HttpTest {
                 .startsWith("HTTP/1.1 413");
         assertThat(raw(node, "GET " + TABLE, "Cookie: " + "x".repeat(33 << 10))).contains(" 413 ", "32 KB");
         assertThat(node.served).isEmpty();
+    }
+
+    @Test
+    void whomTheCatalogHasNoRoomForIsToldWhenToComeBack() {
+        try (FakeNode full = node(new Listener.Limits(1, 10, 1 << 20))) {
+            full.catalog = _ -> Reply.error(Problem.OVERLOADED, "No memory");
+
+            HttpResponse<byte[]> refusal =
+                    full.start("POST", TABLE, new byte[10]).join();
+
+            assertThat(refusal.statusCode()).isEqualTo(429);
+            assertThat(refusal.headers().firstValue("Retry-After")).hasValue("1");
+        }
     }
 
     @Test
