@@ -1,5 +1,6 @@
 package io.waybill.ledger.store;
 
+import com.google.common.primitives.Ints;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +14,7 @@ import java.util.TreeMap;
  * <p>Any thread may read. The writer reports each change after storing it, and from then on no range with a row is called empty.
  */
 final class EmptyRanges {
-    private static final int MAX_BYTES = 256 << 10;
+    private static final int MAX_BYTES = Ints.saturatedCast(Tuning.SPARSE_ROWS_BYTES / 8);
 
     /** By start, each one's end. No two overlap, so only one can hold a key. */
     private final NavigableMap<byte[], byte[]> ranges = new TreeMap<>(Arrays::compareUnsigned);

@@ -22,19 +22,22 @@ final class Tuning {
     private static final long SHARE = HeapShare.ROWS.bytes();
 
     /** Each commit adds its head to this cache, and the next reads it on every node. With the four below, it takes under the ledger's share of the heap. */
-    static final long TABLE_CACHE_BYTES = Math.min(176 * MIB, SHARE * 4 / 23);
+    static final long TABLE_CACHE_BYTES = Math.min(176 * MIB, SHARE / 8);
 
-    /** For names and the like, which every commit requires and the heads would push out. */
-    static final long ROW_CACHE_BYTES = Math.min(48 * MIB, SHARE / 24);
+    /** For names and the like, which every load and commit requires and the heads would push out. A million take 64 MiB. */
+    static final long ROW_CACHE_BYTES = Math.min(176 * MIB, SHARE / 8);
 
-    /** Few notes are read twice, and filters answer for those that are absent. */
+/** Few notes are read twice, and filters answer for those that are absent. */
     static final long NOTE_CACHE_BYTES = Math.min(32 * MIB, SHARE / 32);
 
     static final long SPARSE_ROWS_BYTES = Math.min(32 * MIB, SHARE / 24);
 
     /** At 4,000 commits a second, the upper limits hold the key records of 40 minutes and all notes. */
     static final Map<Space, Long> FILTER_BYTES =
-            Map.of(Space.KEYS, Math.min(16 * MIB, SHARE / 32), Space.NOTES, Math.min(768 * MIB, SHARE * 2 / 3));
+            Map.of(Space.KEYS, Math.min(16 * MIB, SHARE / 32), Space.NOTES, Math.min(768 * MIB, SHARE * 5 / 8));
+
+    /** The rows' filters also hold each key's first bytes, which the rows of one table share. So a scan of a table opens only the files that have it. */
+    static final int PREFIX_BYTES = 5;
 
     /** The Raft log stands in for RocksDB's own, so all spaces must be flushed at one and the same position. */
     static final DBOptions DATABASE = BackgroundWrites.pace(new DBOptions())
@@ -47,7 +50,7 @@ final class Tuning {
             .setKeepLogFileNum(4);
 
     private static final ColumnFamilyOptions ROWS =
-            family(filtered(protecting(Math.max(256 * MIB, SHARE)))).setMemtableMaxRangeDeletions(2000);
+            family(filtered(protecting(Math.max(256 * MIB, SHARE)))).setMemtableMaxRangeDeletions(2000).useCappedPrefixExtractor(PREFIX_BYTES);
 
     /** Notes are a fiftieth of each flush, and every few flushes rewrite their first level, so that is kept small. */
     private static final ColumnFamilyOptions NOTES =
@@ -97,6 +100,8 @@ final class Tuning {
                 .setFilterPolicy(new BloomFilter(10))
                 .setIndexType(IndexType.kTwoLevelIndexSearch)
                 .setPartitionFilters(true)
-                .setCacheIndexAndFilterBlocksWithHighPriority(true);
+                .setCacheIndexAndFilterBlocksWithHighPriority(true)
+// Every read asks each of the newest files.
+.setPinL0FilterAndIndexBlocksInCache(true);
     }
 }
