@@ -233,9 +233,9 @@ public final class Catalog {
         }
     }
 
-    /** See {@link TableReads#mayNeedNoOwner}. */
-    public boolean mayNeedNoOwner(Request request) {
-        return reads.mayNeedNoOwner(request);
+    /** See {@link TableReads#withoutOwner}. */
+    public @Nullable Request withoutOwner(Request request) {
+        return reads.withoutOwner(request);
     }
 
     /** Serves a request on the calling thread, which it may block for seconds. */

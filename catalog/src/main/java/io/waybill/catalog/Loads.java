@@ -1,5 +1,6 @@
 package io.waybill.catalog;
 
+import io.waybill.catalog.tables.TableReads;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.NonBlocking;
 import io.waybill.tables.files.Parallel;
@@ -35,6 +36,9 @@ public record Loads(Ledger ledger, Executor threads, Function<Request, Reply> ha
         CompletableFuture<Void> index = ledger.sync();
         Supplier<Reply> work = () -> ScopedValue.where(READ_INDEX, index).call(() -> handler.apply(load));
         // The handler meets a failed read index where it would have waited for it.
+        if (TableReads.readsDisk(load)) {
+            return index.handleAsync((_, _) -> work.get(), threads);
+        }
         return index.handleAsync((_, _) -> NonBlocking.attempt(work), loop)
                 .thenCompose(reply -> reply != null
                         ? CompletableFuture.completedFuture(reply)

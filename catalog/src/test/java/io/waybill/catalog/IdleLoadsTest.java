@@ -57,7 +57,7 @@ class IdleLoadsTest {
 
         catalog.owner.handle(load());
         catalog.advance(Duration.ofMinutes(1));
-        assertThat(other.mayNeedNoOwner(load())).isTrue();
+        assertThat(other.withoutOwner(load())).isNotNull();
         assertThat(ifIdle(other, load()).status()).isEqualTo(200);
     }
 
@@ -84,10 +84,13 @@ class IdleLoadsTest {
         catalog.create("t", Map.of());
         catalog.advance(Duration.ofMinutes(1));
 
+        assertThat(TableReads.readsDisk(other.withoutOwner(load()))).isTrue();
         List<Reply> replies =
                 IntStream.range(0, 6).mapToObj(_ -> ifIdle(other, load())).toList();
         assertThat(replies.get(1).content()).isNotSameAs(replies.get(0).content());
         assertThat(replies.get(5).content()).isSameAs(replies.get(4).content());
+
+        assertThat(TableReads.readsDisk(other.withoutOwner(load()))).isFalse();
 
         long snapshot = catalog.append("t");
         assertThat(ifIdle(other, load())).isSameAs(TableReads.FOR_OWNER);
@@ -110,7 +113,7 @@ class IdleLoadsTest {
     }
 
     private void assertLeftToOwner() {
-        assertThat(other.mayNeedNoOwner(load())).isFalse();
+        assertThat(other.withoutOwner(load())).isNull();
         assertThat(ifIdle(other, load())).isSameAs(TableReads.FOR_OWNER);
     }
 

@@ -205,7 +205,7 @@ public final class Node implements AutoCloseable {
         router = new Router(
                 liveness,
                 catalogs::routeOf,
-                catalogs.asking(Catalog::mayNeedNoOwner),
+                catalogs::withoutOwner,
                 scheduler,
                 raft.messenger(),
                 limits.buffers(),

@@ -10,6 +10,7 @@ import io.vertx.core.VertxOptions;
 import io.vertx.core.http.HttpServerOptions;
 import io.waybill.catalog.Reply;
 import io.waybill.catalog.Request;
+import io.waybill.catalog.tables.TableReads;
 import io.waybill.ledger.Messenger;
 import io.waybill.ledger.UnavailableException;
 import io.waybill.protocol.Keys;
@@ -103,7 +104,7 @@ final class FakeNode implements Messenger, Backend, AutoCloseable {
         router = new Router(
                 liveness,
                 request -> request.name().isEmpty() ? null : request.table(),
-                _ -> tablesMayBeIdle,
+                request -> tablesMayBeIdle ? request.with(Map.of(TableReads.IF_IDLE, "true")) : null,
                 new Scheduler(
                         new Jvm(Threads.nextRounds(vertx)) {
                             @Override

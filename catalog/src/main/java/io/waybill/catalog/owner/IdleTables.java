@@ -29,10 +29,8 @@ public final class IdleTables {
     private static final Duration REST = Duration.ofMinutes(1);
     private static final int MAX_SNAPSHOTS = 32;
 
-    /** A table is kept after all once it is loaded this often, among about so many loads of others. */
+    /** A table is kept after all once it is loaded this often, before another takes its slot. */
     private static final int LOADS_TO_KEEP = 4;
-
-    private static final int REMEMBERED_LOADS = 1 << 14;
 
     private final Ledger ledger;
     private final Lanes lanes;
@@ -40,13 +38,21 @@ public final class IdleTables {
     /** Each slot has a table's id times {@link #LOADS_TO_KEEP}, plus how often it was loaded since it took the slot. */
     private final AtomicLongArray recentLoads;
 
+    public enum Glance {
+        NOT_IDLE,
+        /** It is idle, and can be shown from memory. */
+        KEPT,
+        /** It may be idle. A load need not be tried on an event loop, which it would only leave. */
+        ON_DISK
+    }
+
     /** A version, and the rows to ask about it. */
     public record Found(TableState table, Rows rows) {}
 
     IdleTables(Ledger ledger, Lanes lanes, SharedCaches caches) {
         this.ledger = ledger;
         this.lanes = lanes;
-        this.recentLoads = caches.once("loads of idle tables", () -> new AtomicLongArray(REMEMBERED_LOADS));
+        this.recentLoads = caches.once("loads of idle tables", () -> new AtomicLongArray(lanes.slotsForTables()));
     }
 
     /** Whether a table has had this version, and its file, for long enough that its loads may have gone to any node. */
@@ -54,30 +60,37 @@ public final class IdleTables {
         return head.file() != null && nowMillis - head.filedAtMillis() >= REST.toMillis();
     }
 
-    /**
-     * False if the heap alone shows that a table is not idle. It does for a busy one, since every node reads a table's name and
-     * head to apply a commit. It never blocks.
-     */
-    public boolean mayInclude(TableIdentifier name) {
-        return !Boolean.FALSE.equals(NonBlocking.attempt(() -> {
+    /** What the heap alone shows of a table. It shows a busy one, since every node reads a table's name and head to apply a commit. */
+    public Glance glance(TableIdentifier name) {
+        Glance known = NonBlocking.attempt(() -> {
             Rows rows = ledger.rows();
             if (Boolean.parseBoolean(Inherited.from(rows, name.namespace()).get(Profile.UPKEEP))) {
-                return false;
+                return Glance.NOT_IDLE;
             }
             Long tableId = Naming.of(rows, name).tableId();
             Head head = tableId == null ? null : Head.read(rows, tableId);
-            return head != null && isIdle(head);
-        }));
+            if (tableId == null || head == null || !isIdle(head)) {
+                return Glance.NOT_IDLE;
+            }
+            return lanes.ifPresent(tableId) != null ? Glance.KEPT : Glance.ON_DISK;
+        });
+        return requireNonNullElse(known, Glance.ON_DISK);
     }
 
-    /** A version that is at least as new as this node's rows, or null unless the table is idle. */
-    public @Nullable Found find(long tableId) {
+    /**
+     * A version that is at least as new as this node's rows, or null unless the table is idle.
+     *
+     * @param hadGlance whether the heap has been asked already
+     */
+    public @Nullable Found find(long tableId, boolean hadGlance) {
         Lane lane = lanes.ifPresent(tableId);
         if (lane != null) {
             TableState table = lane.committed();
             return table != null && isIdle(table.head()) ? new Found(table, ledger.rows()) : null;
         }
-        Head cached = NonBlocking.attempt(() -> requireNonNullElse(Head.read(ledger.rows(), tableId), Head.NONE));
+        Head cached = hadGlance
+                ? null
+                : NonBlocking.attempt(() -> requireNonNullElse(Head.read(ledger.rows(), tableId), Head.NONE));
         if (cached != null && !isIdle(cached)) {
             return null;
         }
@@ -98,7 +111,7 @@ public final class IdleTables {
 
     /** A race only loses a count. */
     private boolean isLoadedOften(long tableId) {
-        int slot = Math.floorMod(tableId, REMEMBERED_LOADS);
+        int slot = Math.floorMod(tableId, recentLoads.length());
         long last = recentLoads.getOpaque(slot);
         long loads = last / LOADS_TO_KEEP == tableId ? last % LOADS_TO_KEEP + 1 : 1;
         recentLoads.setOpaque(slot, tableId * LOADS_TO_KEEP + loads % LOADS_TO_KEEP);

@@ -53,9 +53,7 @@ final class Lanes {
         this.ledger = ledger;
         this.kept = caches.weighed("lanes", cacheBytes - cacheBytes / 4, Lane::weight);
         this.passing = caches.weighed("passing lanes", cacheBytes / 4, Lane::weight);
-        this.arrivals = caches.once(
-                "arrivals of lanes",
-                () -> new AtomicLongArray(Math.clamp(2 * cacheBytes / USUAL_LANE_BYTES, 64, 1 << 20)));
+        this.arrivals = caches.once("arrivals of lanes", () -> new AtomicLongArray(slotsForTables()));
         this.newLane = tableId -> new Lane(tableId, ledger, waits, this::reweigh);
         this.takesStock = caches.isFirst();
         this.lastStock =
@@ -71,6 +69,11 @@ final class Lanes {
     Lane of(long tableId) {
         Lane lane = kept.get(tableId);
         return lane != null ? lane : isBack(tableId) ? keep(tableId) : passing.computeIfAbsent(tableId, newLane);
+    }
+
+    /** Enough to remember about twice as many tables as fit. */
+    int slotsForTables() {
+        return Math.clamp(2 * cacheBytes / USUAL_LANE_BYTES, 64, 1 << 20);
     }
 
     /** For a table that is known to be busy. */

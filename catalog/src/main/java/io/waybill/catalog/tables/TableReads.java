@@ -26,6 +26,7 @@ import io.waybill.catalog.names.Names;
 import io.waybill.catalog.names.Naming;
 import io.waybill.catalog.owner.Changed;
 import io.waybill.catalog.owner.IdleTables;
+import io.waybill.catalog.owner.IdleTables.Glance;
 import io.waybill.catalog.owner.Pipeline;
 import io.waybill.catalog.turns.Turns;
 import io.waybill.catalog.upkeep.Expirer;
@@ -79,7 +80,7 @@ public final class TableReads {
      */
     public static final String DEFINITION = "Waybill-Definition";
 
-    /** The parameter of a load that a node tries before it asks the owner. Unless the table is idle, it gets {@link #FOR_OWNER}. */
+    /** The parameter of a load that a node tries before it asks the owner, with its {@link Glance}. Unless the table is idle, it gets {@link #FOR_OWNER}. */
     public static final String IF_IDLE = "Waybill-If-Idle";
 
     public static final Reply FOR_OWNER = new Reply(421, Map.of(), new byte[0], false);
@@ -123,13 +124,18 @@ public final class TableReads {
         this.shown = new Shown(ledger);
     }
 
-    /** Whether a request is worth trying with {@link #IF_IDLE}. It never blocks. */
-    public boolean mayNeedNoOwner(Request request) {
-        return (request.operation() == Operation.LOAD_TABLE
-                        || (request.operation() == Operation.LOAD_CHANGES
-                                && !request.parameters().containsKey("until")))
-                && !request.relayed()
-                && idle.mayInclude(request.table());
+    /** The request with {@link #IF_IDLE}, or null if that is not worth trying. It never blocks. */
+    public @Nullable Request withoutOwner(Request request) {
+        boolean showsNewest = request.operation() == Operation.LOAD_TABLE
+                || (request.operation() == Operation.LOAD_CHANGES
+                        && !request.parameters().containsKey("until"));
+        Glance glance = showsNewest && !request.relayed() ? idle.glance(request.table()) : Glance.NOT_IDLE;
+        return glance == Glance.NOT_IDLE ? null : request.with(Map.of(IF_IDLE, glance.name()));
+    }
+
+    /** Whether a load is known to need the disk. */
+    public static boolean readsDisk(Request load) {
+        return Glance.ON_DISK.name().equals(load.parameters().get(IF_IDLE));
     }
 
     public Reply exists(Request request) {
@@ -404,7 +410,7 @@ public final class TableReads {
 
     private Reply fromNewest(Request request, boolean withFile, BiFunction<Rows, TableState, Reply> render) {
         Loads.awaitReadIndex(ledger);
-        boolean isOwner = !request.flag(IF_IDLE);
+        boolean isOwner = !request.parameters().containsKey(IF_IDLE);
         if (isOwner) {
             turns.beforeLoad(request.table(), request.caller().client());
         } else if (turns.mayOwe(request.table(), request.caller().client())) {
@@ -412,7 +418,7 @@ public final class TableReads {
         }
         return pipeline.untilDecided(() -> {
             Naming naming = Naming.of(ledger.rows(), request.table());
-            IdleTables.Found found = findIdle(request.table(), naming);
+            IdleTables.Found found = findIdle(request.table(), naming, !isOwner);
             if (found != null && (isOwner || !hasUpkeep(request.namespace(), found.table()))) {
                 return render.apply(found.rows(), found.table());
             }
@@ -428,9 +434,10 @@ public final class TableReads {
     }
 
     /** Null unless the table is idle, needs neither a search nor a new file, and has kept the name meanwhile. */
-    private IdleTables.@Nullable Found findIdle(TableIdentifier name, Naming naming) {
+    private IdleTables.@Nullable Found findIdle(TableIdentifier name, Naming naming, boolean hadGlance) {
         Long tableId = naming.tableId();
-        IdleTables.Found found = tableId != null && naming.isOfCheckedTable(ledger) ? idle.find(tableId) : null;
+        IdleTables.Found found =
+                tableId != null && naming.isOfCheckedTable(ledger) ? idle.find(tableId, hadGlance) : null;
         return found != null
                         && pipeline.hasCurrentFile(found.table(), windows(name))
                         && Naming.of(ledger.rows(), name).continues(naming)

@@ -241,7 +241,9 @@ final class Database implements Backend, AutoCloseable {
 
     /** Whether all keys in a range have the prefix by which the filters go. For any other range they would hide keys. */
     private static boolean hasOnePrefix(byte[] from, byte @Nullable [] to) {
-        return to != null && Math.min(from.length, to.length) >= Tuning.PREFIX_BYTES && Arrays.equals(from, 0, Tuning.PREFIX_BYTES, to, 0, Tuning.PREFIX_BYTES);
+        return to != null
+                && Math.min(from.length, to.length) >= Tuning.PREFIX_BYTES
+                && Arrays.equals(from, 0, Tuning.PREFIX_BYTES, to, 0, Tuning.PREFIX_BYTES);
     }
 
     /** The content at one moment. */
@@ -285,7 +287,9 @@ final class Database implements Backend, AutoCloseable {
             reads.increment();
             // A scan to the end of a space reads everything once, and would only flush the cache.
             try (Slice end = to == null ? null : new Slice(to);
-                    ReadOptions bounded = new ReadOptions(options).setFillCache(end != null).setTotalOrderSeek(!hasOnePrefix(from, to));
+                    ReadOptions bounded = new ReadOptions(options)
+                            .setFillCache(end != null)
+                            .setTotalOrderSeek(!hasOnePrefix(from, to));
                     RocksIterator rows =
                             db.newIterator(family(space), end == null ? bounded : bounded.setIterateUpperBound(end))) {
                 for (rows.seek(from); rows.isValid() && visitor.test(rows.key(), rows.value()); rows.next()) {

@@ -27,7 +27,7 @@ final class Tuning {
     /** For names and the like, which every load and commit requires and the heads would push out. A million take 64 MiB. */
     static final long ROW_CACHE_BYTES = Math.min(176 * MIB, SHARE / 8);
 
-/** Few notes are read twice, and filters answer for those that are absent. */
+    /** Few notes are read twice, and filters answer for those that are absent. */
     static final long NOTE_CACHE_BYTES = Math.min(32 * MIB, SHARE / 32);
 
     static final long SPARSE_ROWS_BYTES = Math.min(32 * MIB, SHARE / 24);
@@ -49,8 +49,9 @@ final class Tuning {
             .setMaxLogFileSize(16 * MIB)
             .setKeepLogFileNum(4);
 
-    private static final ColumnFamilyOptions ROWS =
-            family(filtered(protecting(Math.max(256 * MIB, SHARE)))).setMemtableMaxRangeDeletions(2000).useCappedPrefixExtractor(PREFIX_BYTES);
+    private static final ColumnFamilyOptions ROWS = family(filtered(protecting(Math.max(256 * MIB, SHARE))))
+            .setMemtableMaxRangeDeletions(2000)
+            .useCappedPrefixExtractor(PREFIX_BYTES);
 
     /** Notes are a fiftieth of each flush, and every few flushes rewrite their first level, so that is kept small. */
     private static final ColumnFamilyOptions NOTES =
@@ -101,7 +102,7 @@ final class Tuning {
                 .setIndexType(IndexType.kTwoLevelIndexSearch)
                 .setPartitionFilters(true)
                 .setCacheIndexAndFilterBlocksWithHighPriority(true)
-// Every read asks each of the newest files.
-.setPinL0FilterAndIndexBlocksInCache(true);
+                // Every read asks each of the newest files.
+                .setPinL0FilterAndIndexBlocksInCache(true);
     }
 }

@@ -1,9 +1,8 @@
 package io.waybill.ledger.store;
 
-import java.nio.ByteBuffer;
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.Random;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -48,19 +48,31 @@ class PrefixScansTest {
     void aScanFromBetweenAnyTwoRowsOfALargeFileFindsTheSecond(@TempDir Path directory) {
         try (Database database = Database.open(directory, false)) {
             Batch batch = new Batch();
-            IntStream.range(0, 5000).forEach(table -> IntStream.range(0, 20).forEach(row -> batch.put(Space.ROWS, keyOf(table, 2 * row + 1), new byte[100])));
+            IntStream.range(0, 5000)
+                    .forEach(table -> IntStream.range(0, 20)
+                            .forEach(row -> batch.put(Space.ROWS, keyOf(table, 2 * row + 1), new byte[100])));
             database.write(batch);
             database.flush();
 
             List<byte[]> found = new ArrayList<>();
-            IntStream.range(0, 5000).forEach(table -> IntStream.range(0, 20).forEach(row -> database.scan(Space.ROWS, keyOf(table, 2 * row), keyOf(table, 2 * row + 2), (key, _) -> found.add(key))));
+            IntStream.range(0, 5000)
+                    .forEach(table -> IntStream.range(0, 20)
+                            .forEach(row -> database.scan(
+                                    Space.ROWS,
+                                    keyOf(table, 2 * row),
+                                    keyOf(table, 2 * row + 2),
+                                    (key, _) -> found.add(key))));
 
             assertThat(found.size()).isEqualTo(100_000);
         }
     }
 
     private static byte[] keyOf(int table, int row) {
-        return ByteBuffer.allocate(6).put((byte) 't').putInt(table).put((byte) row).array();
+        return ByteBuffer.allocate(6)
+                .put((byte) 't')
+                .putInt(table)
+                .put((byte) row)
+                .array();
     }
 
     private void compare(Database database, NavigableSet<byte[]> model) {
@@ -68,8 +80,12 @@ class PrefixScansTest {
             byte[] from = key();
             byte[] to = endOf(from);
             List<String> found = new ArrayList<>();
-            database.scan(Space.ROWS, from, to, (key, _) -> found.add(HexFormat.of().formatHex(key)));
-            assertThat(found).isEqualTo(model.subSet(from, to).stream().map(HexFormat.of()::formatHex).toList());
+            database.scan(
+                    Space.ROWS, from, to, (key, _) -> found.add(HexFormat.of().formatHex(key)));
+            assertThat(found)
+                    .isEqualTo(model.subSet(from, to).stream()
+                            .map(HexFormat.of()::formatHex)
+                            .toList());
         }
     }
 

@@ -21,7 +21,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.jspecify.annotations.Nullable;
@@ -30,14 +29,13 @@ import org.jspecify.annotations.Nullable;
 public final class Router {
     private static final long MAX_WHOLE_BYTES = 4 << 20;
 
-    private static final Map<String, String> IF_IDLE = Map.of(TableReads.IF_IDLE, "true");
     private static final Reply GIVEN_UP = Reply.error(
                     Problem.UNAVAILABLE, "Two nodes failed while they had this request, so it is not sent to a third")
             .with("Retry-After", 1);
 
     private final Liveness liveness;
     private final Function<Request, @Nullable TableIdentifier> routeOf;
-    private final Predicate<Request> mayNeedNoOwner;
+    private final Function<Request, @Nullable Request> withoutOwner;
     private final Scheduler scheduler;
     private final BufferLimiter buffers;
     private final Outbox outbox = new Outbox();
@@ -48,7 +46,7 @@ public final class Router {
     public Router(
             Liveness liveness,
             Function<Request, @Nullable TableIdentifier> routeOf,
-            Predicate<Request> mayNeedNoOwner,
+            Function<Request, @Nullable Request> withoutOwner,
             Scheduler scheduler,
             Messenger messenger,
             BufferLimiter buffers,
@@ -57,7 +55,7 @@ public final class Router {
         this.buffers = buffers;
         this.liveness = liveness;
         this.routeOf = routeOf;
-        this.mayNeedNoOwner = mayNeedNoOwner;
+        this.withoutOwner = withoutOwner;
         this.scheduler = scheduler;
         messenger.answer(Kind.REQUEST, this::serveForwarded);
         messenger.answer(Kind.LARGE_REQUEST, this::serveForwarded);
@@ -66,10 +64,11 @@ public final class Router {
     public CompletableFuture<Reply> route(Request request) {
         TableIdentifier table = routeOf.apply(request);
         Supplier<CompletableFuture<Reply>> atOwner = () -> route(request, table, liveness.live(), true);
+        Request here = table != null && mayStandIn(request, table) ? withoutOwner.apply(request) : null;
         return liveness.received.add(
-                table != null && mayStandIn(request, table)
+                here != null
                         ? scheduler
-                                .serve(request.with(IF_IDLE))
+                                .serve(here)
                                 .thenCompose(reply -> reply.status() == TableReads.FOR_OWNER.status()
                                         ? atOwner.get()
                                         : CompletableFuture.completedFuture(reply))
@@ -81,8 +80,7 @@ public final class Router {
         return Loads.serves(request)
                 && liveness.live().contains(liveness.self())
                 && liveness.weight(liveness.self()) > 0
-                && !liveness.owns(table)
-                && mayNeedNoOwner.test(request);
+                && !liveness.owns(table);
     }
 
     /** For the catalog's own messages and relays. It tells failures by their type, so they are thrown as they are. */

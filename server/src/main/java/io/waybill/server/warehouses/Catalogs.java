@@ -38,6 +38,11 @@ public record Catalogs(Ledger ledger, OpenWarehouses warehouses) {
         return table == null ? null : Ownership.routeOf(request.warehouse(), table);
     }
 
+    public @Nullable Request withoutOwner(Request request) {
+        OpenWarehouse warehouse = warehouses.ifOpen(request.warehouse());
+        return warehouse == null ? null : warehouse.catalog().withoutOwner(request);
+    }
+
     public Reply handle(Request request) {
         OpenWarehouse warehouse = warehouses.ifOpen(request.warehouse());
         try {

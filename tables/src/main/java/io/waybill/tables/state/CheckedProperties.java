@@ -52,6 +52,10 @@ public final class CheckedProperties {
         return Bytes.concat(MARKED, Arrays.copyOfRange(json, 1, json.length));
     }
 
+    static boolean isMarked(byte[] stored) {
+        return stored[1] == MARKED[1];
+    }
+
     /** Whether these properties would be shown otherwise, if they were stored without the mark. */
     public static boolean withholdsAnyOf(Map<String, String> properties, Function<byte[], byte @Nullable []> rows) {
         return properties.keySet().stream().anyMatch(ClientSettings::include) && rows.apply(securedKey()) != null;
@@ -63,7 +67,7 @@ public final class CheckedProperties {
      * @param pointer where its properties are
      */
     public static byte[] shown(byte[] stored, String pointer, Function<byte[], byte @Nullable []> rows) {
-        if (stored[1] == MARKED[1]) {
+        if (isMarked(stored)) {
             byte[] json = Arrays.copyOfRange(stored, 1, stored.length);
             json[0] = MARKED[0];
             return json;

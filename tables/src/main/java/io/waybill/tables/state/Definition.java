@@ -177,11 +177,25 @@ public final class Definition {
             schemas.put((int) id.fixed(), schema);
         });
         byte[] row = requireNonNull(rows.get(RowKind.DEFINITION.of(tableId).pack()));
-        return new Definition(tableId, shown(row, rows::get), schemas, compress);
+        return of(tableId, row, schemas, rows::get, compress);
     }
 
-    private static String shown(byte[] row, Function<byte[], byte @Nullable []> rows) {
-        return new String(CheckedProperties.shown(row, "/properties", rows), UTF_8);
+    private static Definition of(
+            long tableId,
+            byte[] row,
+            SortedMap<Integer, StoredSchema> schemas,
+            Function<byte[], byte @Nullable []> rows,
+            Function<byte[], Segment> compress) {
+        Function<byte[], Definition> parse =
+                json -> new Definition(tableId, new String(json, UTF_8), schemas, compress);
+        if (CheckedProperties.isMarked(row)) {
+            return parse.apply(CheckedProperties.shown(row, "/properties", rows));
+        }
+        // A registered table seldom has a property to withhold, and then is parsed only once.
+        Definition stored = parse.apply(row);
+        return CheckedProperties.withholdsAnyOf(stored.properties(), rows)
+                ? parse.apply(CheckedProperties.shown(row, "/properties", rows))
+                : stored;
     }
 
     /** Parses it now, so that neither a failure nor a wait for memory comes under a table's lock. */
@@ -227,7 +241,7 @@ public final class Definition {
         boolean isRegistered = metadata.metadataFileLocation() != null;
         byte[] row = isRegistered ? json : CheckedProperties.marked(json);
         rows.put(RowKind.DEFINITION.of(tableId).pack(), row);
-        return new Definition(tableId, shown(row, rows::get), schemas, Segment::compressed).readyForCommits();
+        return of(tableId, row, schemas, rows::get, Segment::compressed).readyForCommits();
     }
 
     /** Metadata without snapshots, refs, logs or earlier schemas. */
