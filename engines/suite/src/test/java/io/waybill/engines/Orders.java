@@ -3,6 +3,7 @@ package io.waybill.engines;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.apache.iceberg.types.Types.NestedField.required;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -10,17 +11,21 @@ import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Random;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Table;
@@ -41,6 +46,7 @@ final class Orders implements AutoCloseable {
             PartitionSpec.builderFor(SCHEMA).identity("part").build();
     static final int PARTITIONS = 4;
 
+    private static final Schema KEY = SCHEMA.select("id", "part");
     private static final int ROWS_PER_FILE = 5;
 
     /** The revision of each row, by its id. A row comes once its append is acknowledged. */
@@ -52,6 +58,8 @@ final class Orders implements AutoCloseable {
     private final List<Long> firstIds = Collections.synchronizedList(new ArrayList<>());
 
     private final Table table;
+    private final int upsertPercent;
+    private final BlockingQueue<Table> idleSinks;
     private final OutputFileFactory names;
     private final GenericFileWriterFactory writers;
     private final AtomicLong files = new AtomicLong();
@@ -59,9 +67,22 @@ final class Orders implements AutoCloseable {
     private final ScheduledExecutorService clock = Executors.newSingleThreadScheduledExecutor();
 
     Orders(Table table) {
+        this(table, 0, List.of());
+    }
+
+    /**
+     * @param upsertPercent so many of its commits write an earlier file's rows again, with an equality delete, as Flink does
+     * @param sinks objects of the table, each of which commits one of those at a time
+     */
+    Orders(Table table, int upsertPercent, List<Table> sinks) {
+        this.idleSinks = new LinkedBlockingQueue<>(sinks);
+        this.upsertPercent = upsertPercent;
         this.table = table;
         this.names = OutputFileFactory.builderFor(table, 0, 0).build();
-        this.writers = new GenericFileWriterFactory.Builder(table).build();
+        this.writers = new GenericFileWriterFactory.Builder(table)
+                .equalityFieldIds(new int[] {1, 2})
+                .equalityDeleteRowSchema(KEY)
+                .build();
     }
 
     /** @param onCommit is told how many milliseconds each commit took, from when its file was written */
@@ -71,22 +92,50 @@ final class Orders implements AutoCloseable {
     }
 
     void append(LongConsumer onCommit) {
-        append(table.newAppend(), onCommit);
+        Random random = ThreadLocalRandom.current();
+        if (acknowledged() > 0 && random.nextInt(100) < upsertPercent) {
+            upsert(firstIds.get(random.nextInt(acknowledged())), onCommit);
+        } else {
+            append(table.newAppend(), onCommit);
+        }
+    }
+
+    /** Each gives the same revision, so their order does not matter. */
+    private void upsert(long first, LongConsumer onCommit) {
+        try {
+            DataFile rows = write(first, 1);
+            DeleteFile keys = writeKeys(first);
+            commit(() -> throughASink(rows, keys), first, 1, onCommit);
+        } catch (IOException | RuntimeException e) {
+            failures.add(e);
+        }
     }
 
     void append(AppendFiles update, LongConsumer onCommit) {
         long first = files.getAndIncrement() * ROWS_PER_FILE;
         try {
-            DataFile file = write(first);
-            long start = System.nanoTime();
-            update.appendFile(file).commit();
-            onCommit.accept(NANOSECONDS.toMillis(System.nanoTime() - start));
-            for (long id = first; id < first + ROWS_PER_FILE; id++) {
-                model.put(id, 0);
-            }
+            commit(update.appendFile(write(first, 0))::commit, first, 0, onCommit);
             firstIds.add(first);
         } catch (IOException | RuntimeException e) {
             failures.add(e);
+        }
+    }
+
+    private void throughASink(DataFile rows, DeleteFile keys) {
+        Table sink = Uninterruptibles.takeUninterruptibly(idleSinks);
+        try {
+            sink.newRowDelta().addRows(rows).addDeletes(keys).commit();
+        } finally {
+            idleSinks.add(sink);
+        }
+    }
+
+    private void commit(Runnable update, long first, int revision, LongConsumer onCommit) {
+        long start = System.nanoTime();
+        update.run();
+        onCommit.accept(NANOSECONDS.toMillis(System.nanoTime() - start));
+        for (long id = first; id < first + ROWS_PER_FILE; id++) {
+            model.put(id, revision);
         }
     }
 
@@ -125,12 +174,27 @@ final class Orders implements AutoCloseable {
         return (int) (id / ROWS_PER_FILE % PARTITIONS);
     }
 
-    private DataFile write(long first) throws IOException {
-        Record partition = GenericRecord.create(SPEC.partitionType()).copy("part", partitionOf(first));
+    private static Record partitionKey(long id) {
+        return GenericRecord.create(SPEC.partitionType()).copy("part", partitionOf(id));
+    }
+
+    private DeleteFile writeKeys(long first) throws IOException {
+        Record partition = partitionKey(first);
+        var writer = writers.newEqualityDeleteWriter(names.newOutputFile(SPEC, partition), SPEC, partition);
+        try (writer) {
+            for (long id = first; id < first + ROWS_PER_FILE; id++) {
+                writer.write(GenericRecord.create(KEY).copy("id", id, "part", partitionOf(id)));
+            }
+        }
+        return writer.toDeleteFile();
+    }
+
+    private DataFile write(long first, int revision) throws IOException {
+        Record partition = partitionKey(first);
         var writer = writers.newDataWriter(names.newOutputFile(SPEC, partition), SPEC, partition);
         try (writer) {
             for (long id = first; id < first + ROWS_PER_FILE; id++) {
-                Record row = GenericRecord.create(SCHEMA).copy("id", id, "part", partitionOf(id), "revision", 0);
+                Record row = GenericRecord.create(SCHEMA).copy("id", id, "part", partitionOf(id), "revision", revision);
                 row.setField("customer", new Random(id * 0x9E3779B97F4A7C15L).nextInt(1000));
                 writer.write(row);
             }
