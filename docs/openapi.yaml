@@ -394,7 +394,7 @@ paths:
                 turn:
                   type: object
                   description: Says that it could commit at once. With `oldest-file`, it asks for a minor turn, to remove only files from that sequence number on.
-                  properties: { moves-settled: { type: boolean }, insists: { type: boolean }, oldest-file: { type: integer, format: int64 } }
+                  properties: { moves-settled: { type: boolean }, insists: { type: boolean }, waited-ms: { type: integer, format: int64 }, oldest-file: { type: integer, format: int64 } }
       responses:
         '200':
           description: Only `enabled` is given if the table does not ask for upkeep.
@@ -407,6 +407,7 @@ paths:
                   waits-for: { type: string, enum: [none, worker, pause, statement, spacing], description: 'With `worker`, another has the lease. With `none`, a worker that asked has its turn.' }
                   yield-ms: { type: integer, format: int64, description: The table's `waybill.upkeep.yield-ms` in force. }
                   spacing-ms: { type: integer, format: int64, description: The least time until the next full turn. }
+                  waited-ms: { type: integer, format: int64, description: 'How long a full round has been ready. A worker sends it back, so that a new owner learns it.' }
                   seen-through: { type: integer, format: int64, description: A minor turn is for files with higher sequence numbers. }
                   pause-ms: { type: integer, format: int64, description: The time until the last pause lapses. }
                   may-move-settled: { type: boolean, description: Whether a round may take files that have been compacted before. }

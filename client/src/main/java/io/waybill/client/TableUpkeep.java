@@ -37,14 +37,16 @@ public final class TableUpkeep {
      *
      * @param movesSettled whether it has rewritten files that had been compacted before
      * @param insists whether other commits keep overtaking its own, and are to wait for it
+     * @param waited as the lease last said, in case the table has another owner now
      */
-    public record Full(boolean movesSettled, boolean insists) implements Ready {}
+    public record Full(boolean movesSettled, boolean insists, Duration waited) implements Ready {}
 
     /** A round of new files, of which this is the lowest sequence number. */
     public record Minor(long oldestFile) implements Ready {}
 
     /**
      * @param spacing how long it is at least until the holder's next full turn
+     * @param waited how long a full round has been ready, perhaps that of an earlier holder
      * @param pause how long it is until the last pause lapses
      * @param seenThrough no running statement is taken to have seen a file with a higher sequence number
      * @param eraseThrough the sequence number by which deleted rows are to leave storage, or -1
@@ -53,6 +55,7 @@ public final class TableUpkeep {
             Wait waitsFor,
             Duration longestStatement,
             Duration spacing,
+            Duration waited,
             Duration pause,
             boolean mayMoveSettled,
             long seenThrough,
@@ -92,7 +95,10 @@ public final class TableUpkeep {
     public @Nullable Lease lease(String worker, String progress, @Nullable Ready ready) {
         ObjectNode body = object().put("worker", worker).put("progress", progress);
         if (ready instanceof Full full) {
-            body.putObject("turn").put("moves-settled", full.movesSettled).put("insists", full.insists);
+            body.putObject("turn")
+                    .put("moves-settled", full.movesSettled)
+                    .put("insists", full.insists)
+                    .put("waited-ms", full.waited.toMillis());
         } else if (ready instanceof Minor minor) {
             body.putObject("turn").put("oldest-file", minor.oldestFile);
         }
@@ -103,6 +109,7 @@ public final class TableUpkeep {
                         Wait.valueOf(answer.required("waits-for").asText().toUpperCase(Locale.ROOT)),
                         Duration.ofMillis(answer.required("yield-ms").asLong()),
                         Duration.ofMillis(answer.required("spacing-ms").asLong()),
+                        Duration.ofMillis(answer.required("waited-ms").asLong()),
                         Duration.ofMillis(answer.required("pause-ms").asLong()),
                         answer.required("may-move-settled").asBoolean(),
                         answer.required("seen-through").asLong(),

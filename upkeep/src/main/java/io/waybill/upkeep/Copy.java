@@ -126,9 +126,8 @@ final class Copy {
         rows++;
     }
 
-    /** Iceberg's readers put this character in place of bytes that are not UTF-8. */
     private void note(Object text) {
-        mayHaveLostBytes |= ((String) text).indexOf('\uFFFD') >= 0;
+        mayHaveLostBytes |= Texts.mayHaveLostBytes(text);
     }
 
     /** Such a failure says nothing of the file, and may pass. */

@@ -48,10 +48,10 @@ final class HeldLease {
         progress = text;
     }
 
-    Turn awaitTurn(Full ready, Duration longest) throws InterruptedException {
+    Turn awaitTurn(boolean movesSettled, boolean insists, Duration longest) throws InterruptedException {
         Instant limit = Instant.now().plus(longest);
         while (Instant.now().isBefore(limit)) {
-            Lease lease = table.lease(worker, progress, ready);
+            Lease lease = table.lease(worker, progress, new Full(movesSettled, insists, terms.waited()));
             if (lease == null) {
                 return Turn.NEVER;
             }

@@ -1,7 +1,5 @@
 package io.waybill.upkeep;
 
-import static java.util.Objects.requireNonNullElse;
-
 import java.util.List;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.FileScanTask;
@@ -14,19 +12,6 @@ import org.roaringbitmap.longlong.Roaring64NavigableMap;
  * @param output null if no row was left
  */
 record Rewritten(List<Input> inputs, @Nullable DataFile output) {
-    /** The lowest sequence number at which one of these groups' inputs was added. */
-    static long oldestInput(List<Rewritten> groups) {
-        return groups.stream()
-                .flatMap(group -> group.inputs.stream())
-                .mapToLong(input -> addedAt(input.task.file()))
-                .min()
-                .orElseThrow();
-    }
-
-    static long addedAt(DataFile file) {
-        return requireNonNullElse(file.fileSequenceNumber(), 0L);
-    }
-
     /**
      * @param start the position in the output of its first row that was kept
      * @param byPosition the positions that its delete files named

@@ -15,7 +15,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.apache.iceberg.DataFile;
-import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.RewriteFiles;
 import org.apache.iceberg.Snapshot;
@@ -34,6 +33,7 @@ import org.roaringbitmap.longlong.Roaring64NavigableMap;
  *   <li>A row that has since been deleted by position is deleted in the output too. Without that, upkeep could yield to a
  *       steady flow of statements for ever.
  *   <li>Any other change to an input loses its group.
+ *   <li>Merged equality deletes go in only if their inputs still reach the same files.
  * </ul>
  */
 final class Swap {
@@ -51,39 +51,45 @@ final class Swap {
     /** The head's delete files that apply to no file that stays. */
     private final DeleteFileSet unneeded;
 
+    private final List<MergedKeys> keys;
+    private final Stayers stayers;
+
     private final List<Rewritten> lost = new ArrayList<>();
+    private final List<MergedKeys> lostKeys = new ArrayList<>();
 
     /**
      * @param table freshly loaded
-     * @param readSequence that of the newest snapshot from which a group was read
      * @param isMinor whether to leave the delete files that only a look at the whole table can show to be unneeded
      */
-    Swap(Table table, Snapshot head, long readSequence, List<Rewritten> groups, boolean isMinor) throws IOException {
+    Swap(Table table, Snapshot head, Batch batch, boolean isMinor) throws IOException {
         this.table = table;
         this.head = head;
-        this.readSequence = readSequence;
-        this.groups = groups;
+        this.readSequence = batch.readSequence();
+        this.groups = batch.groups();
         this.unneeded = Survey.deleteFiles(table, head);
+        this.keys = new ArrayList<>();
+        batch.keys().forEach(merged -> (unneeded.containsAll(merged.inputs()) ? keys : lostKeys).add(merged));
         Set<String> inputs = new HashSet<>();
         groups.forEach(group ->
                 group.inputs().forEach(it -> inputs.add(it.task().file().location())));
         if (isMinor) {
             unneeded.removeIf(file -> !inputs.contains(ContentFileUtil.referencedDataFileLocation(file)));
         }
-        Table scanned = isMinor || unneeded.isEmpty() ? new NewerFiles(table, Rewritten.oldestInput(groups)) : table;
-        Survey.forEachFile(scanned, head, task -> {
+        long floor = isMinor || unneeded.isEmpty() ? batch.oldestInput() - 1 : Stayers.NO_FLOOR;
+        this.stayers = new Stayers(table, floor);
+        Survey.forEachFile(new NewerFiles(table, floor + 1), head, task -> {
             if (inputs.contains(task.file().location())) {
                 live.put(task.file().location(), task);
             } else {
-                task.deletes().forEach(unneeded::remove);
+                stay(task);
             }
         });
         unneeded.removeIf(file -> Deletes.isByEquality(file) && sequenceOf(file) > readSequence);
     }
 
-    /** The groups that can never land. */
-    List<Rewritten> lost() {
-        return lost;
+    /** What can never land. */
+    Batch lost() {
+        return new Batch(lost, lostKeys, readSequence);
     }
 
     Tally commit() throws IOException {
@@ -112,16 +118,25 @@ final class Swap {
             }
         }
         if (lost.size() == groups.size()) {
+            lostKeys.addAll(keys);
             return Tally.ofConflicts(lost.size());
         }
         // A deletion vector must go with its file.
-        List<DeleteFile> removed = new ArrayList<>(unneeded.stream()
+        DeleteFileSet removed = DeleteFileSet.of(unneeded.stream()
                 .sorted(Comparator.comparing(file -> !live.containsKey(file.referencedDataFile())))
                 .limit(MAX_DELETE_FILES + live.size())
                 .toList());
         // Iceberg lets a rewrite add delete files only in place of another.
         if (removed.isEmpty() && !late.isEmpty()) {
             removed.add(late.takeOverOne(head, live.keySet()));
+        }
+        for (MergedKeys merged : keys) {
+            if (stayers.areReachedAlikeBy(merged.inputs())) {
+                removed.addAll(merged.inputs());
+                rewrite.addFile(merged.output(), merged.sequence());
+            } else {
+                lostKeys.add(merged);
+            }
         }
         removed.forEach(rewrite::deleteFile);
         late.write().forEach(rewrite::addFile);
@@ -147,9 +162,14 @@ final class Swap {
         for (Rewritten.Input input : group.inputs()) {
             FileScanTask stays = live.remove(input.task().file().location());
             if (stays != null) {
-                stays.deletes().forEach(unneeded::remove);
+                stay(stays);
             }
         }
+    }
+
+    private void stay(FileScanTask task) {
+        task.deletes().forEach(unneeded::remove);
+        stayers.add(task.file());
     }
 
     private FileScanTask now(Rewritten.Input input) {

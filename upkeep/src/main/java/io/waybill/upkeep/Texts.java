@@ -25,6 +25,11 @@ import org.jspecify.annotations.Nullable;
 final class Texts {
     private Texts() {}
 
+    /** Those readers put this character in their place. */
+    static boolean mayHaveLostBytes(Object text) {
+        return ((String) text).indexOf('\uFFFD') >= 0;
+    }
+
     /** Reads a file's strings as bytes. Only Parquet's reader can be made to, so the answer for any other file is no. */
     static boolean areWellFormed(FileFormat format, InputFile file, Schema schema, @Nullable NameMapping mapping)
             throws IOException {

@@ -2,13 +2,13 @@ package io.waybill.upkeep;
 
 import static com.google.common.collect.Comparators.max;
 import static io.waybill.client.compaction.Plan.sequenceOf;
-import static io.waybill.upkeep.Rewritten.addedAt;
+import static io.waybill.upkeep.Batch.addedAt;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.base.Throwables;
+import com.google.common.primitives.Longs;
 import io.waybill.client.TableUpkeep;
-import io.waybill.client.TableUpkeep.Full;
 import io.waybill.client.TableUpkeep.Minor;
 import io.waybill.client.compaction.Plan;
 import io.waybill.client.compaction.Survey;
@@ -22,9 +22,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -97,12 +99,9 @@ final class Visit {
     private final Resources resources;
     private final Map<String, String> spurned;
 
-    private final List<Rewritten> prepared = new ArrayList<>();
+    private Batch prepared = Batch.NONE;
     private final Set<String> taken = new HashSet<>();
     private boolean movesSettled;
-
-    /** That of the newest snapshot from which a group was read. */
-    private long readSequence;
 
     /** How many of the process's {@link Resources#files} it holds. */
     private int held;
@@ -193,7 +192,9 @@ final class Visit {
     }
 
     private void runMinorRound(Table table, Snapshot snapshot, long start) throws IOException, InterruptedException {
-        long seen = Math.max(lease.terms().seenThrough(), snapshot.sequenceNumber() - MINOR_REACH);
+        // It must leave the equality deletes that the waiting groups have applied.
+        long seen = Longs.max(
+                lease.terms().seenThrough(), snapshot.sequenceNumber() - MINOR_REACH, prepared.readSequence());
         if (seen >= snapshot.sequenceNumber()) {
             return;
         }
@@ -206,17 +207,17 @@ final class Visit {
         if (!isWorthAdding(survey, Finding.FILES_THRESHOLD / 2)) {
             return;
         }
-        List<Rewritten> groups = rewrite(table, survey, start, true);
-        boolean isOver = groups.isEmpty()
-                || (lease.takeTurn(new Minor(Rewritten.oldestInput(groups)))
-                        && tryCommit(table, groups, snapshot.sequenceNumber(), true));
-        if (isOver) {
-            survey.plan().groups().stream()
-                    .flatMap(List::stream)
-                    .forEach(task -> taken.remove(task.file().location()));
-        } else {
-            keepForTurn(groups, survey);
+        Batch batch = rewrite(table, survey, start, seen);
+        if (batch.isEmpty() || !(lease.takeTurn(new Minor(batch.oldestInput())) && tryCommit(table, batch, true))) {
+            if (!batch.isEmpty() && mayJoin(survey)) {
+                prepared = prepared.plus(batch);
+                return;
+            }
+            discard(table, batch);
         }
+        survey.plan().groups().stream()
+                .flatMap(List::stream)
+                .forEach(task -> taken.remove(task.file().location()));
     }
 
     private void prepare(Survey survey, long start) throws IOException, InterruptedException {
@@ -226,13 +227,8 @@ final class Visit {
         if (!survey.isWorthwhile() && !hasErasedRows(survey)) {
             survey.recordWhatIsLeft();
         } else if (!survey.plan().groups().isEmpty()) {
-            keepForTurn(rewrite(survey.table(), survey, start, false), survey);
+            prepared = rewrite(survey.table(), survey, start, Stayers.NO_FLOOR);
         }
-    }
-
-    private void keepForTurn(List<Rewritten> groups, Survey survey) {
-        prepared.addAll(groups);
-        readSequence = survey.snapshot().sequenceNumber();
     }
 
     /** An equality delete holds the keys of its rows, so it counts too. */
@@ -322,10 +318,13 @@ final class Visit {
         return why == null;
     }
 
-    /** Groups are drawn at random, so that none that fails holds up the rest. */
-    private List<Rewritten> rewrite(Table table, Survey survey, long start, boolean isMinor)
-            throws InterruptedException {
-        Rewriter rewriter = new Rewriter(table, survey.snapshot(), resources.share, isMinor);
+    /**
+     * Groups are drawn at random, so that none that fails holds up the rest.
+     *
+     * @param floor a minor round takes only files with higher sequence numbers
+     */
+    private Batch rewrite(Table table, Survey survey, long start, long floor) throws IOException, InterruptedException {
+        Rewriter rewriter = new Rewriter(table, survey.snapshot(), resources.share, floor != Stayers.NO_FLOOR);
         List<Rewritten> rewritten = new ArrayList<>();
         List<List<FileScanTask>> groups = new ArrayList<>(survey.plan().groups());
         Collections.shuffle(groups);
@@ -355,7 +354,29 @@ final class Visit {
             }
         }
         end(begun == groups.size() && survey.isWhole() ? Outcome.DONE : Outcome.MORE, "");
-        return rewritten;
+        Batch batch = new Batch(rewritten, List.of(), survey.snapshot().sequenceNumber());
+        // An erasure would take a merged file for newer than its keys.
+        boolean mergesKeys = !batch.isEmpty()
+                && survey.newestKeys() > Math.max(floor, prepared.readSequence())
+                && lease.eraseThrough() < 0;
+        return mergesKeys ? withKeys(table, survey.snapshot(), floor, batch) : batch;
+    }
+
+    private Batch withKeys(Table table, Snapshot snapshot, long floor, Batch batch)
+            throws IOException, InterruptedException {
+        List<Callable<MergedKeys>> work =
+                Stayers.groupsToMerge(table, snapshot, floor, batch.inputs().collect(toSet())).stream()
+                        .<Callable<MergedKeys>>map(files -> () -> MergedKeys.of(table, files))
+                        .toList();
+        List<MergedKeys> merged = new ArrayList<>();
+        for (Future<MergedKeys> one : resources.rewriters.invokeAll(work)) {
+            try {
+                merged.add(one.get());
+            } catch (ExecutionException e) {
+                blame(requireNonNull(e.getCause()));
+            }
+        }
+        return new Batch(batch.groups(), merged, batch.readSequence());
     }
 
     private static boolean isLate(long start) {
@@ -365,15 +386,16 @@ final class Visit {
     private void commit(Table planned) throws IOException, InterruptedException {
         Duration longest = max(USUAL_WAIT, terms.longestStatement().multipliedBy(STATEMENTS_PER_WAIT));
         long start = System.nanoTime();
+        Duration pause = MINOR_PAUSE;
         for (int tries = 0; !prepared.isEmpty(); ) {
             giveBackRoom();
-            switch (lease.awaitTurn(new Full(movesSettled, tries >= POLITE_TRIES), MINOR_PAUSE)) {
+            switch (lease.awaitTurn(movesSettled, tries >= POLITE_TRIES, pause)) {
                 case BEGUN -> {
-                    List<Rewritten> sent = List.copyOf(prepared);
+                    Batch sent = prepared;
                     // From here on the files may be live, unless the failure says otherwise.
-                    prepared.clear();
-                    if (!tryCommit(planned, sent, readSequence, false)) {
-                        prepared.addAll(sent);
+                    prepared = Batch.NONE;
+                    if (!tryCommit(planned, sent, false)) {
+                        prepared = sent;
                         if (++tries == MAX_TRIES) {
                             end(Outcome.LOST, "Other commits overtook it " + MAX_TRIES + " times");
                             return;
@@ -389,7 +411,11 @@ final class Visit {
                         end(Outcome.LOST, "It had no turn for " + longest.toMinutes() + " minutes");
                         return;
                     }
+                    long began = System.nanoTime();
+                    waited = waited.plus(pause);
                     goOn(planned);
+                    // A turn that comes meanwhile lapses, so it is ready for at least half of the time.
+                    pause = max(MINOR_PAUSE, Duration.ofNanos(System.nanoTime() - began));
                 }
             }
         }
@@ -400,14 +426,15 @@ final class Visit {
         long start = System.nanoTime();
         Duration topUpPause =
                 max(SHORTEST_TOP_UP_PAUSE, terms.longestStatement().dividedBy(4));
-        waited = waited.plus(MINOR_PAUSE);
         boolean topsUp = !isEarly() && waited.compareTo(topUpPause) >= 0;
         if (!topsUp && lease.terms().seenThrough() == Long.MAX_VALUE) {
             return;
         }
         Table table = loader.get();
         Snapshot snapshot = table.currentSnapshot();
-        if (snapshot == null || !table.uuid().equals(planned.uuid()) || snapshot.sequenceNumber() < readSequence) {
+        if (snapshot == null
+                || !table.uuid().equals(planned.uuid())
+                || snapshot.sequenceNumber() < prepared.readSequence()) {
             return;
         }
         int room = roomFor(snapshot);
@@ -417,8 +444,8 @@ final class Visit {
         held += room;
         if (topsUp) {
             Survey survey = Survey.of(table, snapshot, rulesFor(table), resources.filesPerRound);
-            if (isWorthAdding(survey, 1)) {
-                keepForTurn(rewrite(table, survey, start, false), survey);
+            if (isWorthAdding(survey, 1) && mayJoin(survey)) {
+                prepared = prepared.plus(rewrite(table, survey, start, Stayers.NO_FLOOR));
             }
             waited = Duration.ZERO;
         } else {
@@ -426,27 +453,29 @@ final class Visit {
         }
     }
 
-    /**
-     * Whether a plan has enough files, and could join the groups that wait. All outputs of a commit get one sequence number, so
-     * that works only while no equality delete has come between. Nor may an erasure have been asked for, which would take files
-     * of that number for clean.
-     */
     private boolean isWorthAdding(Survey survey, int leastFiles) {
         int files = survey.plan().files();
-        return files >= leastFiles
-                && files + taken.size() <= resources.filesPerRound
-                && (prepared.isEmpty() || (survey.newestKeys() <= readSequence && lease.eraseThrough() < readSequence));
+        return files >= leastFiles && files + taken.size() <= resources.filesPerRound;
+    }
+
+    /**
+     * Whether a plan could join the groups that wait. All outputs of a commit get one sequence number, so that works only while
+     * no equality delete has come between. Nor may an erasure have been asked for, which would take files of that number for
+     * clean.
+     */
+    private boolean mayJoin(Survey survey) {
+        long waiting = prepared.readSequence();
+        return prepared.isEmpty() || (survey.newestKeys() <= waiting && lease.eraseThrough() < waiting);
     }
 
     /** Returns false if another commit has overtaken it, so that it may be tried again. */
-    private boolean tryCommit(Table planned, List<Rewritten> groups, long sequence, boolean isMinor)
-            throws IOException {
+    private boolean tryCommit(Table planned, Batch batch, boolean isMinor) throws IOException {
         Table table = loader.get();
         Snapshot head = table.currentSnapshot();
         if (head == null || !table.uuid().equals(planned.uuid())) {
             throw new IllegalStateException("The table has been replaced");
         }
-        Swap swap = new Swap(table, head, sequence, groups, isMinor);
+        Swap swap = new Swap(table, head, batch, isMinor);
         try {
             count(swap.commit());
         } catch (RuntimeException e) {
@@ -464,12 +493,8 @@ final class Visit {
     }
 
     /** On a managed table this deletes nothing, and the files are orphans. */
-    private static void discard(Table table, List<Rewritten> groups) {
-        for (Rewritten group : groups) {
-            if (group.output() != null) {
-                table.io().deleteFile(group.output().location());
-            }
-        }
+    private static void discard(Table table, Batch batch) {
+        batch.outputs().forEach(table.io()::deleteFile);
     }
 
     private void mergeManifests() throws IOException {

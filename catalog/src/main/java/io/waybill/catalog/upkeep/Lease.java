@@ -37,6 +37,8 @@ final class Lease {
     /** A holder that is busy with other files, and notices its turn later than this, could not commit before the hold ends. */
     private static final long CLAIM_MILLIS = 2500;
 
+    private static final long NOT_WAITING = Long.MAX_VALUE;
+
     static final long UNPAUSED = -1;
 
     /** Why a holder has no turn. */
@@ -68,7 +70,9 @@ final class Lease {
     /** The client of the last holder, whose loads are nobody's statement. */
     private String ownClient = "";
 
-    private long readySince;
+    /** Since when some holder has waited for a full turn. It outlasts one that dies, or kills could put the turn off for ever. */
+    private long readySince = NOT_WAITING;
+
     private long readyUntil = Long.MIN_VALUE;
 
     /** Completes when the turn ends. Null unless one has begun. */
@@ -126,6 +130,7 @@ final class Lease {
 
     synchronized void releaseIfHeldBy(String worker) {
         if (holder != null && holder.worker.equals(worker)) {
+            readySince = NOT_WAITING;
             release();
         }
     }
@@ -155,7 +160,7 @@ final class Lease {
         }
         insistedAt = insists ? now : Traffic.NEVER;
         if (turn == null) {
-            readySince = readyUntil == Long.MIN_VALUE ? now : readySince;
+            readySince = Math.min(readySince, now);
             readyUntil = now + READINESS_MILLIS;
             offerTurn(now, false);
         }
@@ -165,6 +170,15 @@ final class Lease {
             settledAt = movesSettled ? now : settledAt;
         }
         return waitAt(now);
+    }
+
+    synchronized long waited(long now) {
+        return now - Math.min(readySince, now);
+    }
+
+    /** A holder tells a new owner how long it has waited at the last. */
+    synchronized void hasWaited(long millis, long now) {
+        readySince = Math.min(readySince, now - Math.clamp(millis, 0, PATIENCE_WITH_OVERLAPS * longestStatement));
     }
 
     /** Files with a higher sequence number may go in a minor turn. */
@@ -202,11 +216,11 @@ final class Lease {
         if (spacingLeft(now) > 0) {
             return Wait.SPACING;
         }
-        long waited = now < readyUntil ? now - readySince : 0;
+        long waited = now < readyUntil ? waited(now) : 0;
         boolean isPatient = statementHasEnded
                 ? waited < PATIENCE_WITH_OVERLAPS * longestStatement
                 : Math.min(waited, now - statementEndedAt) < PATIENCE * longestStatement;
-        return isPatient && traffic.mayHaveStatement(now) ? Wait.STATEMENT : Wait.NONE;
+        return isPatient && traffic.mayHaveStatement(now, statementHasEnded) ? Wait.STATEMENT : Wait.NONE;
     }
 
     /** What a request must wait for, and for how long at most. */
@@ -284,7 +298,10 @@ final class Lease {
 
     private void endTurn() {
         if (turn != null) {
-            readyUntil = stage == Stage.FULL ? Long.MIN_VALUE : readyUntil;
+            if (stage == Stage.FULL) {
+                readyUntil = Long.MIN_VALUE;
+                readySince = NOT_WAITING;
+            }
             turn.complete(null);
             turn = null;
         }

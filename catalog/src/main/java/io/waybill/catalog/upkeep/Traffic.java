@@ -20,6 +20,15 @@ final class Traffic {
     /** A client that keeps loading more often than this in the time of the longest statement is a sink or a dashboard. */
     private static final int REGULAR_LOADS = 10;
 
+    /** Spark loads within this time of its commit. */
+    private static final long AFTERMATH_MILLIS = 5000;
+
+    /** It may begin its next statement on what it has loaded then, for 30 s. */
+    private static final long SPARKS_CACHE_MILLIS = 35_000;
+
+    /** A load that comes longer than this before a commit is not the commit's own. */
+    private static final long COMMIT_MILLIS = 10_000;
+
     static final long NEVER = Long.MIN_VALUE / 2;
 
     /** What a commit says of its sender. */
@@ -42,6 +51,12 @@ final class Traffic {
 
         /** Each load moves this on by a regular's pause, so it runs ahead of the clock for one that loads more often. */
         long loadsPaidAt = NEVER;
+
+        /** Its first load since the aftermath of its last statement. */
+        long returnedAt = NEVER;
+
+        /** Whether its last statement is known to have begun with a load. */
+        boolean beginsWithLoad;
 
         long changedRowsAt = NEVER;
         long wroteAt = NEVER;
@@ -78,6 +93,9 @@ final class Traffic {
     void loading(String client, long now) {
         Client loader = seen(client, now);
         loader.loadedAt = now;
+        if (loader.returnedAt == NEVER && now - loader.changedRowsAt > AFTERMATH_MILLIS) {
+            loader.returnedAt = now;
+        }
         loader.seenThrough = Long.MAX_VALUE;
         loader.loadsPaidAt = Math.min(
                 Math.max(loader.loadsPaidAt, now) + longestStatement / REGULAR_LOADS, now + 2 * longestStatement);
@@ -109,6 +127,8 @@ final class Traffic {
         if (commit != Commit.STATEMENT) {
             sender.wroteAt = now;
         } else {
+            sender.beginsWithLoad = sender.returnedAt != NEVER && now - sender.returnedAt > COMMIT_MILLIS;
+            sender.returnedAt = NEVER;
             sender.changedRowsAt = now;
             unloaded(client);
         }
@@ -131,9 +151,16 @@ final class Traffic {
         return now < blindUntil;
     }
 
-    boolean mayHaveStatement(long now) {
+    /** @param anotherHasEnded engines that take turns are idle at such a moment, so there is more reason to think so */
+    boolean mayHaveStatement(long now, boolean anotherHasEnded) {
         return clients.values().stream()
-                .anyMatch(client -> now - client.loadedAt < longestStatement && isSuspect(client, now));
+                .filter(client -> now - client.loadedAt < longestStatement && isSuspect(client, now))
+                .anyMatch(client -> !(anotherHasEnded && seemsIdle(client, now)));
+    }
+
+    /** It has loaded only just after its commit, can no longer begin a statement on that, and did not last time. */
+    private static boolean seemsIdle(Client client, long now) {
+        return client.beginsWithLoad && client.returnedAt == NEVER && now - client.loadedAt > SPARKS_CACHE_MILLIS;
     }
 
     /** Whether a client's loads are taken for the start of a statement. */

@@ -118,6 +118,7 @@ public final class UpkeepRequests {
             reply.put("waits-for", Ascii.toLowerCase(wait.name()))
                     .put("yield-ms", table.yieldMillis)
                     .put("spacing-ms", lease.spacingLeft(now))
+                    .put("waited-ms", lease.waited(now))
                     .put("seen-through", lease.seenThrough(now))
                     .put("may-move-settled", lease.mayMoveSettled(now));
         }
@@ -134,12 +135,12 @@ public final class UpkeepRequests {
         if (!turn.isObject()) {
             return lease.waitAt(now);
         }
-        return turn.has("oldest-file")
-                ? lease.askForMinorTurn(turn.get("oldest-file").asLong(), now)
-                : lease.askForTurn(
-                        turn.path("moves-settled").asBoolean(),
-                        turn.path("insists").asBoolean(),
-                        now);
+        if (turn.has("oldest-file")) {
+            return lease.askForMinorTurn(turn.get("oldest-file").asLong(), now);
+        }
+        lease.hasWaited(turn.path("waited-ms").asLong(), now);
+        return lease.askForTurn(
+                turn.path("moves-settled").asBoolean(), turn.path("insists").asBoolean(), now);
     }
 
     /** That of whichever table has the name now. */

@@ -3,6 +3,7 @@ package io.waybill.catalog.upkeep;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waybill.catalog.upkeep.Traffic.Commit;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Whom a turn keeps waiting. {@link YieldingModelTest} covers when it comes. */
@@ -116,6 +117,25 @@ class LeaseTest {
 
         assertThat(lease.askForTurn(false, false, 6000)).isEqualTo(Lease.Wait.STATEMENT);
         assertThat(next.end()).isDone();
+    }
+
+    @Test
+    void neitherAWorkersDeathNorAnOwnersStartsThePatienceAgain() {
+        lease.committed("trino", Commit.STATEMENT, -10 * YIELD);
+        Lease.Holder next = new Lease.Holder("next", "another", "");
+        assertThat(lease.take(WORKER, true, 0)).isTrue();
+        load("trino", 0);
+        assertThat(lease.askForTurn(false, false, 0)).isEqualTo(Lease.Wait.STATEMENT);
+
+        long now = 3 * YIELD;
+        assertThat(lease.take(next, true, now)).isTrue();
+        long waited = lease.waited(now);
+        for (Lease owner : List.of(lease, new Lease(now, -10 * YIELD, YIELD, () -> sequence))) {
+            assertThat(owner.take(next, true, now)).isTrue();
+            assertThat(owner.loading("trino", now)).isNull();
+            owner.hasWaited(waited, now);
+            assertThat(owner.askForTurn(false, false, now)).isEqualTo(Lease.Wait.NONE);
+        }
     }
 
     private void load(String client, long now) {

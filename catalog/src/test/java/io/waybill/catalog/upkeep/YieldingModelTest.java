@@ -36,7 +36,7 @@ class YieldingModelTest {
             spark             | true  | 20   | others | 99  | 1300
             trino             | true  | 20   | trino  | 99  | 3800
             spark trino       | true  | 5    | others | 99  | 1800
-            spark spark trino | true  | 5    | others | 99  | 4400
+            spark spark trino | true  | 5    | others | 99  | 2000
             job               | true  | 600  | others | 99  | 500
             trino             | true  | 600  | others | 99  | 500
             trino             | true  | 600  | trino  | 92  | 8000

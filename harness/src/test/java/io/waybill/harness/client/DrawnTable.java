@@ -161,9 +161,26 @@ final class DrawnTable {
         List<Record> rows = read(table.schema());
         rows.sort(Comparator.comparing(row -> (Long) row.getField("id")));
         Record old = rows.get(random.nextInt(rows.size()));
+        table.newRowDelta()
+                .validateFromSnapshot(table.currentSnapshot().snapshotId())
+                .addDeletes(keyOf(old, key))
+                .addRows(write(old.copy("flag", random.nextBoolean()), 0))
+                .commit();
+    }
+
+    /** Deletes an id in each partition. With a positive distance, that is one which a later row will have. */
+    void deleteIdAt(int distanceFromNext) {
+        RowDelta delta = table.newRowDelta();
+        for (int part = 0; part < 3; part++) {
+            delta.addDeletes(keyOf(row(ids + distanceFromNext).copy("part", part), "id"));
+        }
+        delta.commit();
+    }
+
+    private DeleteFile keyOf(Record row, String... key) {
         Schema columns = table.schema().select(key);
         Record delete = GenericRecord.create(columns);
-        Stream.of(key).forEach(name -> delete.setField(name, old.getField(name)));
+        Stream.of(key).forEach(name -> delete.setField(name, row.getField(name)));
         FileFormat format = drawFormat();
         var writer = new GenericFileWriterFactory.Builder(table)
                 .deleteFileFormat(format)
@@ -172,13 +189,9 @@ final class DrawnTable {
                         .mapToInt(Types.NestedField::fieldId)
                         .toArray())
                 .build()
-                .newEqualityDeleteWriter(names(format).newOutputFile(), table.spec(), partitionOf(old));
+                .newEqualityDeleteWriter(names(format).newOutputFile(), table.spec(), partitionOf(row));
         closing(writer, () -> writer.write(delete));
-        table.newRowDelta()
-                .validateFromSnapshot(table.currentSnapshot().snapshotId())
-                .addDeletes(writer.toDeleteFile())
-                .addRows(write(old.copy("flag", random.nextBoolean()), 0))
-                .commit();
+        return writer.toDeleteFile();
     }
 
     void changeSchema() {

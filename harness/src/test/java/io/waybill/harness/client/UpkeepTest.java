@@ -155,6 +155,57 @@ class UpkeepTest extends WithUpkeep {
         assertThat(drawn.rows()).isEqualTo(rows.get());
     }
 
+    /**
+     * Five deletes in each of three partitions name rows that come later, in small files and in one that stays. Five more then
+     * reach rows of both, and older ones. So one partition needs two files. One whose small files stay keeps its ten.
+     */
+    @ParameterizedTest
+    @CsvSource({"2, PARQUET, false, 4", "3, AVRO, false, 4", "2, ORC, true, 13"})
+    void equalityDeletesThatReachTheSameFilesBecomeOne(int version, FileFormat format, boolean losesAGroup, int left)
+            throws Exception {
+        DrawnTable drawn = new DrawnTable(writer(), named("orders"), new Random(1), version, List.of(format));
+        drawn.table
+                .updateProperties()
+                .set(TableProperties.WRITE_TARGET_FILE_SIZE_BYTES, "1500000")
+                .commit();
+        drawn.append(110);
+        AtomicReference<FileScanTask> large = new AtomicReference<>();
+        AtomicReference<List<String>> rows = new AtomicReference<>();
+        AtomicReference<String> deleteFiles = new AtomicReference<>();
+        List<Integer> answers = new CopyOnWriteArrayList<>();
+
+        String printed = runUpkeep((attempt, wire) -> {
+            String body = new String(attempt.call().body(), UTF_8);
+            if (body.contains("insists") && large.get() == null) {
+                pauseForStatement(60);
+                List.of(1, 2, 3, 500, 600).forEach(drawn::deleteIdAt);
+                drawn.append(60);
+                large.set(drawn.appendFileOf(1000));
+                List.of(-1, -2, -1010, -1020, -1200).forEach(drawn::deleteIdAt);
+            } else if (body.contains("oldest-file") && losesAGroup) {
+                int part = (large.get().partition().get(0, Integer.class) + 1) % 3;
+                drawn.table
+                        .newDelete()
+                        .deleteFile(inPartition(drawn, part).getLast().file())
+                        .commit();
+            } else if (attempt.call().isChange() && rows.get() == null) {
+                drawn.upsert("text", "id");
+                rows.set(drawn.rows());
+            } else if (body.contains("insists") && rows.get() != null && deleteFiles.get() == null) {
+                drawn.table.refresh();
+                deleteFiles.set(drawn.table.currentSnapshot().summary().get("total-delete-files"));
+                pauseForStatement(0);
+            }
+            var answer = wire.send(attempt);
+            answers.add(answer.status());
+            return answer;
+        });
+
+        assertThat(deleteFiles).as(printed).hasValue(Integer.toString(left + 1));
+        assertThat(answers).as("the upsert that overtakes it is passed").doesNotContain(409);
+        assertThat(drawn.rows()).isEqualTo(rows.get());
+    }
+
     private void pauseForStatement(long minutes) {
         new NodeClient(cluster.uris(), Duration.ofMinutes(1))
                 .post(

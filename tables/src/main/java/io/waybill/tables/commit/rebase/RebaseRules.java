@@ -149,9 +149,19 @@ public final class RebaseRules {
                                 .map(FileEntry::referencedFile)
                                 .allMatch(target -> target == null || own.contains(target));
             }
-            case COMPACTION_OF_DELETES, ROW_LEVEL, OPAQUE -> deletes.stream().noneMatch(FileEntry::deletesByEquality);
-            case BLIND_APPEND, INSERT_OR_MERGE, UNPROVEN_APPEND, COMPACTION, PINNED -> false;
+            case COMPACTION ->
+                deletes.stream().allMatch(file -> file.deletesByEquality() && keepsItsReach(file, delta));
+            case COMPACTION_OF_DELETES ->
+                deletes.stream().allMatch(file -> !file.deletesByEquality() || keepsItsReach(file, delta));
+            case ROW_LEVEL, OPAQUE -> deletes.stream().noneMatch(FileEntry::deletesByEquality);
+            case BLIND_APPEND, INSERT_OR_MERGE, UNPROVEN_APPEND, PINNED -> false;
         };
+    }
+
+    /** An equality delete that states an earlier sequence number reaches none of the rows that have come since. */
+    private static boolean keepsItsReach(FileEntry deletes, Delta delta) {
+        return requireNonNullElse(deletes.dataSequenceNumber(), Long.MAX_VALUE)
+                < delta.snapshot().sequenceNumber();
     }
 
     /**

@@ -6,6 +6,7 @@ import io.waybill.tables.commit.runs.SinkCheckpoints;
 import io.waybill.tables.state.SnapshotInfo;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.ToLongFunction;
 import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.SnapshotSummary;
@@ -23,7 +24,7 @@ public enum WriteKind {
     UNPROVEN_APPEND,
     /** A Flink sink's row delta, whose retry validates nothing. */
     STREAMED_UPSERT,
-    /** Rewrites data files or manifests, and changes no row. */
+    /** Rewrites data files, manifests or equality deletes, and changes no row. */
     COMPACTION,
     /** Rewrites position deletes, and changes no row. */
     COMPACTION_OF_DELETES,
@@ -55,11 +56,14 @@ public enum WriteKind {
         if (addsDeletes && SinkCheckpoints.flinkSink(summary) != null) {
             return STREAMED_UPSERT;
         }
+        Long byEquality = snapshot.count(SnapshotSummary.ADD_EQ_DELETE_FILES_PROP);
+        if (snapshot.is(DataOperations.REPLACE)) {
+            boolean addsPositions =
+                    addsDeletes && !Objects.equals(byEquality, snapshot.count(SnapshotSummary.ADDED_DELETE_FILES_PROP));
+            return addsPositions ? COMPACTION_OF_DELETES : COMPACTION;
+        }
         if (counts(snapshot, SnapshotSummary.ADD_EQ_DELETE_FILES_PROP)) {
             return PINNED;
-        }
-        if (snapshot.is(DataOperations.REPLACE)) {
-            return addsDeletes ? COMPACTION_OF_DELETES : COMPACTION;
         }
         if (hasAny(summary, SPARK_STATEMENTS) || (addsDeletes && (isSparks(summary) || isTrinos(summary)))) {
             return ROW_LEVEL;
