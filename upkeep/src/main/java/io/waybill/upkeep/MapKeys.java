@@ -153,7 +153,7 @@ final class MapKeys {
                         super.addToMap(map, key, value);
                     }
 
-                    /** Iceberg stores a map whose keys are not strings as an array of pairs. */
+                    // Iceberg stores a map whose keys are not strings as an array of pairs.
                     @Override
                     protected Object readArray(Object reuse, org.apache.avro.Schema type, ResolvingDecoder in)
                             throws IOException {

@@ -29,7 +29,7 @@ final class Meters {
         add("removed.data.files", commit.dataFilesRemoved());
         add("added.data.files", commit.dataFilesAdded());
         add("removed.delete.files", commit.deleteFilesRemoved());
-        add("rewritten.bytes", commit.bytes());
+        add("rewritten.bytes", (double) commit.bytes());
         add("rewritten.manifests", commit.manifests());
         add("conflicts", commit.conflicts());
     }

@@ -65,7 +65,7 @@ public final class SparkShell {
 
     /** Spark copies a MERGE's source into its filters, and so evaluates it three times or more. */
     private static int nap(int millis, String key) throws InterruptedException {
-        Instant end = NAPS.computeIfAbsent(key, unused -> Instant.now().plusMillis(millis));
+        Instant end = NAPS.computeIfAbsent(key, _ -> Instant.now().plusMillis(millis));
         Thread.sleep(Math.max(0, Duration.between(Instant.now(), end).toMillis()));
         return 0;
     }
