@@ -44,8 +44,8 @@ import org.jspecify.annotations.Nullable;
  * needs: because the table has been dropped, the file has been replaced, or a later snapshot is whole without it.
  */
 final class Arrivals implements Promotion.Referee {
-    private static final int LOOKS_AT_ONCE = 1024;
-    private static final int MAX_QUEUED_LOOKS = 32 * LOOKS_AT_ONCE;
+    private static final int LOOKS_AT_ONCE = 2048;
+    private static final int MAX_QUEUED_LOOKS = 16 * LOOKS_AT_ONCE;
     private static final Duration SHORTEST_PAUSE = Duration.ofSeconds(1);
     private static final Duration LONGEST_PAUSE = Duration.ofMinutes(1);
     private static final Duration SEARCH_LASTS = Duration.ofMinutes(1);

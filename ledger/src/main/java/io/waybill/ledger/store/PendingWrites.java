@@ -1,5 +1,6 @@
 package io.waybill.ledger.store;
 
+import java.util.ArrayList;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeMap;
@@ -32,7 +33,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class PendingWrites implements View {
     private final View stored;
-    private final RangeMap<Key, Write> rows = TreeRangeMap.create();
+    private final RangeMap<Key, Write> sharedRows = TreeRangeMap.create();
+
+    /** Nearly all rows are tables'. In one tree they cost twice the time, and could not be forgotten a table at once. */
+    private final Map<Long, RangeMap<Key, Write>> rowsOfTables = new HashMap<>();
+
     private final Map<ByteBuffer, Pending> claims = new HashMap<>();
 
     /** By {@link #subjectOf subject}. */
@@ -85,7 +90,9 @@ final class PendingWrites implements View {
         for (Edit edit : command.edits()) {
             Range<Key> range = rangeOf(edit);
             if (range != null) {
-                rows.put(range, new Write(pending, valueAfter(edit)));
+                Long table = tableOf(range.lowerEndpoint().bytes);
+                (table == null ? sharedRows : rowsOfTables.computeIfAbsent(table, _ -> TreeRangeMap.create()))
+                        .put(range, new Write(pending, valueAfter(edit)));
             }
             Object subject = subjectOf(edit);
             if (subject != null) {
@@ -102,15 +109,21 @@ final class PendingWrites implements View {
         Command command = applied.command();
         sinceBarrier.remove(warehouseOf(command), applied);
         for (Edit edit : command.edits()) {
+            Object subject = subjectOf(edit);
+            if (lastWriters.remove(subject, applied) && subject instanceof Long table) {
+                rowsOfTables.remove(table);
+            }
             Range<Key> range = rangeOf(edit);
-            if (range != null) {
-                List<Range<Key>> own = rows.subRangeMap(range).asMapOfRanges().entrySet().stream()
-                        .filter(part -> part.getValue().writer.equals(applied))
-                        .map(Map.Entry::getKey)
-                        .toList();
+            RangeMap<Key, Write> rows = range == null ? null : rowsAround(range.lowerEndpoint().bytes);
+            if (range != null && rows != null) {
+                List<Range<Key>> own = new ArrayList<>();
+                rows.subRangeMap(range).asMapOfRanges().forEach((part, write) -> {
+                    if (write.writer.equals(applied)) {
+                        own.add(part);
+                    }
+                });
                 own.forEach(rows::remove);
             }
-            lastWriters.remove(subjectOf(edit), applied);
         }
         if (command.claim() != null) {
             claims.remove(ByteBuffer.wrap(KeyRecords.pack(command.claim().key())));
@@ -120,7 +133,8 @@ final class PendingWrites implements View {
     @Override
     public byte @Nullable [] get(Space space, byte[] key) {
         if (space == Space.ROWS) {
-            Write write = rows.get(new Key(key));
+            RangeMap<Key, Write> rows = rowsAround(key);
+            Write write = rows == null ? null : rows.get(new Key(key));
             return write == null ? stored.get(space, key) : write.value;
         }
         Pending decider = space == Space.KEYS ? claims.get(ByteBuffer.wrap(key)) : null;
@@ -131,7 +145,8 @@ final class PendingWrites implements View {
     @Override
     public void scan(Space space, byte[] from, byte @Nullable [] to, BiPredicate<byte[], byte[]> visitor) {
         byte[] next = from;
-        if (space == Space.ROWS) {
+        RangeMap<Key, Write> rows = space == Space.ROWS ? rowsAround(from) : null;
+        if (rows != null) {
             Range<Key> range = to == null ? Range.atLeast(new Key(from)) : range(from, to);
             for (var part : rows.subRangeMap(range).asMapOfRanges().entrySet()) {
                 byte[] start = part.getKey().lowerEndpoint().bytes;
@@ -162,12 +177,18 @@ final class PendingWrites implements View {
         return wantsMore[0];
     }
 
+    /** No range that the catalog reads or deletes reaches into a table's rows from outside them. */
+    private @Nullable RangeMap<Key, Write> rowsAround(byte[] key) {
+        Long table = tableOf(key);
+        return table == null ? sharedRows : rowsOfTables.get(table);
+    }
+
     private void addWriters(Range<Key> range, Set<Pending> writers) {
         Long table = tableOf(range.lowerEndpoint().bytes);
-        if (table != null) { // No range reaches from one table's rows into another's.
+        if (table != null) {
             writers.add(lastWriters.get(table));
         } else {
-            rows.subRangeMap(range).asMapOfRanges().values().forEach(write -> writers.add(write.writer));
+            sharedRows.subRangeMap(range).asMapOfRanges().values().forEach(write -> writers.add(write.writer));
         }
     }
 

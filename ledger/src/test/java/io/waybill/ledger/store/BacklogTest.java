@@ -1,5 +1,6 @@
 package io.waybill.ledger.store;
 
+import io.waybill.ledger.Packer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -204,7 +205,10 @@ class BacklogTest {
 
     private static Map<String, String> contentOf(Rows rows) {
         Map<String, String> all = new TreeMap<>();
-        rows.scan(new byte[0], new byte[] {-1}, (key, value) -> all.put(hex(key), hex(value)) == null);
+        Stream.concat(
+                        Stream.of(new Packer().tag('a'), new Packer().tag('g')),
+                        IntStream.range(0, 6).mapToObj(table -> KeyTag.TABLE.key().number(table)))
+                .forEach(part -> rows.scan(part.pack(), part.packEnd(), (key, value) -> all.put(hex(key), hex(value)) == null));
         return all;
     }
 
