@@ -34,6 +34,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [Clusters that use one warehouse in turn](clusters-in-turn.md)
 - [Epochs, in place of inferring who holds the warehouse](epochs.md)
 - [One search for a table that comes back](tables-that-come-back.md)
+- [A standby in another region](standby.md)
 
 ## Exactly once
 

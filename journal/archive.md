@@ -186,6 +186,8 @@ The notice is given up while the warehouse is down, and the archive's wait is no
 
 ## Why there is no standby in another region
 
+There is one [now](standby.md).
+
 A restore copes with a replica of the archive: it refuses a gap or a lost end, and its advice leads to the last whole point. `ArchiveTest` tries each subset of three missing segments.
 The warehouse's replica is the obstacle.
 
