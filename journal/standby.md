@@ -35,6 +35,14 @@ No condition shows why a job drops a table.
 | Its namespaces | Misses a copy into another namespace, followed by a drop |
 | All earlier commands of its warehouse | Chosen. One late file delays that warehouse's drops and renames, and what follows them |
 
+**It was also too strong.** The janitor finishes with 256 tables in one command, which requires their heads and deletes their rows of changed tables. So one late file held back the next commit of each of the others, as the same tester showed.
+
+| Option | Outcome |
+| --- | --- |
+| Mark the parts of a joined command, and split it | A review's page of 500 tables still ties them |
+| Let nothing wait for those rows | They would reach the store out of order, and later verdicts would be wrong |
+| Store the rows of changed tables and reminders at once, apart from their command | Chosen. They are hints, and a restored cluster reviews every table |
+
 ## Finding a commit's files
 
 The standby reads the new snapshot's list, then the manifests whose sequence number is past the table's last, and asks for the files that those added. That needs neither the parent's list nor any cache, and an idle table costs nothing.
@@ -67,7 +75,20 @@ A file would have two names if a location in the replica overlapped a mapped one
 
 ## Measurements
 
-MEASUREMENTS
+All ran on a shared machine of 32 cores whose load was 40 to 190, so the times are pessimistic, and each is one run.
+
+| Run | Result |
+| --- | --- |
+| A standby that was paused catches up on 59,375 commits of the peak's mix, over 6,000 tables, with slow blobs | 16 s, or 3,700 a second. Each took 0.53 ms of CPU and 3.9 requests: a list, a manifest, a data file and a metadata file |
+| A new one replays those and 10,600 more from a cold JVM | 25 s, of which its deciding thread was busy for 13.6 |
+| The same with a tree of pending rows for each table, and 2,048 looks at once in place of 1,024 | 17 s, or 4,100 a second, and 8.9 s. The load had also halved, and the two changes were not timed apart |
+| `Backlog` alone, with made-up commits to random ones of 3 million tables, and 30,000 pending | 70 µs of CPU each, with the store in the page cache |
+| Idle, with 6,000 tables | 9 reads and listings a second, none of them of a table |
+| `faults region --rate 100 --seconds 25` | Promoted after 39 s, and three nodes served after 46 s. Of 2,760 acknowledged commits 2,108 were kept, and the report named 568 |
+| `faults region --rate 60 --seconds 30 --nodes 1 --keys 30000000 --old-region RUNNING` | 39 and 47 s. Of 2,676, 1,870 were kept and 799 named. The rest were not archived when the fence halted the node |
+| The manual by hand, with Spark, Flink and Trino | Served after 54 s, with the quick compiler alone. Each read the right rows, Trino once the paths were rewritten |
+
+The deciding thread is the limit, at about 8,000 commits a second. A store with a day's 350 million keys was not tried, for lack of disk. Nothing in a promotion reads or copies them, and 30 million took as long as none.
 
 ## What went wrong on the way
 
@@ -80,4 +101,5 @@ MEASUREMENTS
 - If the old region's storage is gone, commits whose segment never arrived cannot be named. A key among them that was dated past the promotion can land on the new cluster, though only once there.
 - Pending commands live on the heap. One missing file on a busy table fills it in time, and the standby then reads no further.
 - A promoted cluster's first checkpoint borrows only the files that compaction has left alone, and nothing is archived until it is stored.
+- A quota's count of tables ties each create to the pending ones before it, though additions commute. A joined command that abandons a table's collector rows still ties that table to the others.
 - The chart has no standby.

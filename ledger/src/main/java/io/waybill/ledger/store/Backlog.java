@@ -1,7 +1,11 @@
 package io.waybill.ledger.store;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.partitioningBy;
+
 import com.google.common.io.ByteStreams;
 import io.waybill.ledger.Command;
+import io.waybill.ledger.Edit;
 import io.waybill.ledger.Rows;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
@@ -16,6 +20,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.SequencedSet;
@@ -90,7 +95,7 @@ public final class Backlog {
                 decided = decided.after(entry);
                 Command command = entry.decode();
                 if (entry.command().hasRemaining() && Replica.refusalOf(command, writes, decided) == null) {
-                    add(command, decided.timeMillis(), Commands.inflatedBytes(entry.command()), false);
+                    admit(command, Commands.inflatedBytes(entry.command()));
                 }
             }
         }
@@ -183,6 +188,22 @@ public final class Backlog {
                 }
             }
         });
+    }
+
+    /**
+     * Hints to background work are stored at once, and nothing waits for them. The janitor writes those of hundreds of tables in one
+     * command, which would tie them all to any that lacks a file. A restored cluster reviews every table anyway.
+     */
+    private void admit(Command command, long length) {
+        Map<Boolean, List<Edit>> byHint = command.edits().stream().collect(partitioningBy(PendingWrites::isHint));
+        List<Edit> hints = requireNonNull(byHint.get(true));
+        if (!hints.isEmpty()) {
+            add(new Command(null, List.of(), hints), decided.timeMillis(), 0, true);
+        }
+        Command rest = new Command(command.claim(), command.conditions(), requireNonNull(byHint.get(false)));
+        if (rest.claim() != null || !rest.edits().isEmpty()) {
+            add(rest, decided.timeMillis(), length, false);
+        }
     }
 
     private void add(Command command, long timeMillis, long length, boolean released) {

@@ -1,6 +1,5 @@
 package io.waybill.ledger.store;
 
-import java.util.ArrayList;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeMap;
@@ -13,6 +12,7 @@ import io.waybill.ledger.KeyTag;
 import io.waybill.ledger.Unpacker;
 import io.waybill.ledger.store.Backlog.Pending;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -192,10 +192,20 @@ final class PendingWrites implements View {
         }
     }
 
+    static boolean isHint(Edit edit) {
+        Range<Key> range = rangeOf(edit);
+        return range != null
+                && (isUnder(KeyTag.CHANGED, range.lowerEndpoint().bytes)
+                        || isUnder(KeyTag.REMINDER, range.lowerEndpoint().bytes));
+    }
+
     private static boolean freesAName(Command command) {
         return command.edits().stream()
-                .anyMatch(edit -> edit instanceof Edit.Delete(byte[] key)
-                        && key[isInWarehouse(key) ? KeyTag.WAREHOUSE_PREFIX_BYTES : 0] == KeyTag.NAME.value());
+                .anyMatch(edit -> edit instanceof Edit.Delete(byte[] key) && isUnder(KeyTag.NAME, key));
+    }
+
+    private static boolean isUnder(KeyTag tag, byte[] key) {
+        return key.length > 0 && key[isInWarehouse(key) ? KeyTag.WAREHOUSE_PREFIX_BYTES : 0] == tag.value();
     }
 
     /** A client's change always requires a name, which lies in its warehouse. The first is 0. */

@@ -1,6 +1,5 @@
 package io.waybill.ledger.store;
 
-import io.waybill.ledger.Packer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -9,6 +8,7 @@ import io.waybill.ledger.Command;
 import io.waybill.ledger.Condition;
 import io.waybill.ledger.Edit;
 import io.waybill.ledger.KeyTag;
+import io.waybill.ledger.Packer;
 import io.waybill.ledger.Rows;
 import io.waybill.ledger.Verdict;
 import io.waybill.ledger.store.Backlog.Pending;
@@ -81,6 +81,26 @@ class BacklogTest {
     }
 
     @Test
+    void theJanitorsCommandForManyTablesTiesNoneToAnother() {
+        Replica store = Replica.inMemory();
+        Backlog backlog = backlogOf(store);
+        byte[] changed = KeyTag.CHANGED.key().number(2).pack();
+        Stream.of(
+                        command(List.of(), put(rowOf(1, "head"))),
+                        command(
+                                List.of(new Condition.StartsWith(rowOf(1, "head"), bytes(""))),
+                                new Edit.Delete(changed)),
+                        command(List.of(), put(rowOf(2, "head")), put(changed)))
+                .forEach(command -> backlog.decide(entryOf(command)));
+
+        arrived.stream().skip(1).forEach(backlog::release);
+        backlog.apply();
+
+        assertThat(backlog.pending()).containsExactly(arrived.getFirst());
+        assertThat(store.rows().get(changed)).isNotNull();
+    }
+
+    @Test
     void aDamagedFileOfPendingCommandsIsRefused() throws IOException {
         Backlog backlog = backlogOf(Replica.inMemory());
         backlog.decide(entryOf(command(List.of(), put(bytes("row")))));
@@ -149,13 +169,13 @@ class BacklogTest {
         List<Condition> conditions = Stream.<Condition>generate(() -> switch (random.nextInt(3)) {
                     case 0 -> new Condition.Absent(keyOf(random));
                     case 1 -> new Condition.StartsWith(keyOf(random), value);
-                    default -> new Condition.Empty(bytes("a" + random.nextInt(9)), bytes("a" + random.nextInt(9)));
+                    default -> new Condition.Empty(bytes("b" + random.nextInt(9)), bytes("b" + random.nextInt(9)));
                 })
                 .limit(random.nextInt(2))
                 .toList();
         List<Edit> edits = Stream.<Edit>generate(() -> switch (random.nextInt(8)) {
                     case 0 -> new Edit.Delete(keyOf(random));
-                    case 1 -> new Edit.DeleteRange(bytes("a" + random.nextInt(9)), bytes("a" + random.nextInt(9)));
+                    case 1 -> new Edit.DeleteRange(bytes("b" + random.nextInt(9)), bytes("b" + random.nextInt(9)));
                     case 2 -> new Edit.Note(keyOf(random), value);
                     default -> new Edit.Put(keyOf(random), value);
                 })
@@ -166,7 +186,7 @@ class BacklogTest {
     }
 
     private static byte[] keyOf(Random random) {
-        return random.nextBoolean() ? bytes("a" + random.nextInt(9)) : rowOf(random.nextInt(6), "" + random.nextInt(2));
+        return random.nextBoolean() ? bytes("b" + random.nextInt(9)) : rowOf(random.nextInt(6), "" + random.nextInt(2));
     }
 
     private Backlog backlogOf(Replica store) {
@@ -206,9 +226,11 @@ class BacklogTest {
     private static Map<String, String> contentOf(Rows rows) {
         Map<String, String> all = new TreeMap<>();
         Stream.concat(
-                        Stream.of(new Packer().tag('a'), new Packer().tag('g')),
-                        IntStream.range(0, 6).mapToObj(table -> KeyTag.TABLE.key().number(table)))
-                .forEach(part -> rows.scan(part.pack(), part.packEnd(), (key, value) -> all.put(hex(key), hex(value)) == null));
+                        Stream.of(new Packer().tag('b'), new Packer().tag('g')),
+                        IntStream.range(0, 6)
+                                .mapToObj(table -> KeyTag.TABLE.key().number(table)))
+                .forEach(part ->
+                        rows.scan(part.pack(), part.packEnd(), (key, value) -> all.put(hex(key), hex(value)) == null));
         return all;
     }
 
