@@ -1,5 +1,6 @@
 package io.waybill.server.sources;
 
+import java.util.Optional;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.base.Suppliers;
@@ -49,7 +50,10 @@ final class OpenSource implements Source, Closeable {
 
     @Override
     public @Nullable String fileOf(TableIdentifier table) {
-        return this.<@Nullable String>call(source -> {
+        return call(source -> Optional.ofNullable(fileIn(source, table))).orElse(null);
+    }
+
+    private static @Nullable String fileIn(Catalog source, TableIdentifier table) {
             try {
                 // A missing db.t.history would load as a part of db.t, which has no operations of its own.
                 return source.loadTable(table) instanceof HasTableOperations loaded
@@ -60,7 +64,6 @@ final class OpenSource implements Source, Closeable {
             } catch (NoSuchTableException | NoSuchNamespaceException _) {
                 return null;
             }
-        });
     }
 
     @Override
@@ -88,7 +91,7 @@ final class OpenSource implements Source, Closeable {
         }
     }
 
-    private <T extends @Nullable Object> T call(Function<Catalog, T> work) {
+    private <T> T call(Function<Catalog, T> work) {
         long deadline = System.nanoTime() + PATIENCE.toNanos();
         if (!Uninterruptibles.tryAcquireUninterruptibly(calls, PATIENCE.toMillis(), MILLISECONDS)) {
             throw late();
