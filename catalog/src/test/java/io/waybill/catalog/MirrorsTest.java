@@ -303,7 +303,7 @@ class MirrorsTest {
         String own = catalog.create("own", Map.of(Managed.PROPERTY, "true", Orphans.AGE, "604800000"))
                 .location();
         original.updateProperties().set("write.data.path", own + "/data/theirs").commit();
-        assertThat(load(Map.of()).status()).isEqualTo(200);
+        assertThat(mirror("t", ORIGINAL).status()).isEqualTo(200);
         sweepAfter(Duration.ZERO);
         String theirs = write(own + "/data/theirs/f.parquet");
         String orphan = write(own + "/data/f.parquet");
@@ -311,6 +311,52 @@ class MirrorsTest {
         sweepAfter(Duration.ofDays(8));
 
         assertThat(catalog.files).contains(theirs).doesNotContain(orphan);
+    }
+
+    @Test
+    void theSourcesWritersCannotGiveAMirrorADirectory() {
+        String own = catalog.create("own", Map.of()).location();
+        original.updateProperties()
+                .set("write.data.path", own + "/data")
+                .set(Overlaps.ALLOWED, "true")
+                .commit();
+
+        assertThat(text(load(Map.of()))).contains("\"code\":422", "import --follow");
+        assertThat(text(cutOver("{}"))).contains("\"code\":400", "import --follow");
+        assertThat(text(mirror("t", ORIGINAL))).contains("would overlap");
+
+        original.updateProperties().set("write.data.path", home + "/hot").commit();
+        assertThat(load(Map.of()).status()).isEqualTo(200);
+        source.once(
+                "rename",
+                () -> original.updateProperties()
+                        .set("write.data.path", home + "2")
+                        .commit());
+        assertThat(text(cutOver("{}"))).contains("\"code\":400", "import --follow");
+        assertThat(mirror("t", ORIGINAL).status()).isEqualTo(200);
+        assertThat(cutOver("{}").status()).isEqualTo(204);
+    }
+
+    @Test
+    void aMirrorShowsATableThatIsCreatedAgainInItsPlace() {
+        source.files.clear();
+        assertThat(load(Map.of()).status()).isEqualTo(404);
+
+        Table again = source.create(ORIGINAL, home, Map.of());
+
+        assertThat(metadata(load(Map.of())).uuid()).isEqualTo(again.uuid().toString());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"look", "renamed"})
+    void aCutOverThatAnotherOvertakesSucceedsWhenItIsResent(String step) {
+        Request cutOver = catalog.request(Operation.CUT_OVER, "t", "{}");
+        source.once(step, () -> assertThat(cutOver("{}").status()).isEqualTo(204));
+
+        assertThat(catalog.other.handle(cutOver).status()).isEqualTo(503);
+
+        assertThat(catalog.other.handle(cutOver).status()).isEqualTo(204);
+        assertThat(check()).isEqualTo("closed");
     }
 
     @Test

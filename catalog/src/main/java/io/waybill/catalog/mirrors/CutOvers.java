@@ -18,6 +18,7 @@ import io.waybill.protocol.Problem;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.files.Parallel;
 import org.apache.iceberg.catalog.TableIdentifier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a mirror a table. It first renames the source's table, which fails that one's later commits, and then registers the last
@@ -50,7 +51,7 @@ public record CutOvers(Ledger ledger, Decider decider, Sources sources, TableWri
             mirror = close(mirror, source, seen);
             file = source.fileOf(mirror.parkedName());
             if (file == null) {
-                throw new UnavailableException("Another cut-over of " + name + " is under way");
+                throw Mirror.hasChanged(name);
             }
         }
         Decision decision;
@@ -68,12 +69,15 @@ public record CutOvers(Ledger ledger, Decider decider, Sources sources, TableWri
 
     private String lastFile(Mirror mirror) {
         SourceFile file = sources.current(mirror);
-        if (file == null) {
+        if (!mirror.equals(now(mirror))) {
+            throw Mirror.hasChanged(mirror.name());
+        } else if (file == null) {
             throw new Refusal(
                     Problem.NO_SUCH_TABLE,
                     "The source no longer has %s. Drop its mirror with `waybill table drop`"
                             .formatted(mirror.original()));
         }
+        mirror.requirePlaceOf(file.placement());
         return file.location();
     }
 
@@ -82,7 +86,7 @@ public record CutOvers(Ledger ledger, Decider decider, Sources sources, TableWri
         Mirror closing = mirror.at(Stage.CLOSING);
         closing.store(seen, mirror);
         if (!(Parallel.await(ledger.propose(seen.command(null))) instanceof Verdict.Applied)) {
-            throw new UnavailableException(mirror.name() + " has just changed. Try again");
+            throw Mirror.hasChanged(mirror.name());
         }
         try {
             if (source.fileOf(mirror.parkedName()) == null) {
@@ -98,8 +102,7 @@ public record CutOvers(Ledger ledger, Decider decider, Sources sources, TableWri
 
     /** Gives the source its table back after a refusal, unless that came because another cut-over had won. */
     private void reopen(Mirror mirror, Source source) {
-        Parallel.await(ledger.sync());
-        Mirror now = Mirror.named(new Transaction(ledger.rows()), mirror.name());
+        Mirror now = now(mirror);
         if (now != null
                 && now.id() == mirror.id()
                 && now.stage() == Stage.CLOSING
@@ -108,11 +111,16 @@ public record CutOvers(Ledger ledger, Decider decider, Sources sources, TableWri
         }
     }
 
+    private @Nullable Mirror now(Mirror seen) {
+        Parallel.await(ledger.sync());
+        return Mirror.named(new Transaction(ledger.rows()), seen.name());
+    }
+
     /** A table that has been cut over already is a success. */
     private static Outcome noMirror(Transaction transaction, TableIdentifier name) {
         byte[] row = transaction.get(Names.key(name));
         if (Mirror.isIn(row)) {
-            throw new UnavailableException(name + " has just changed. Try again");
+            throw Mirror.hasChanged(name);
         } else if (Names.tableId(row) == null) {
             throw Names.noSuchTable(name);
         } else if (Mirror.cutOverAs(transaction.uncheckedRows(), name).isEmpty()) {

@@ -3,6 +3,7 @@ package io.waybill.catalog.mirrors;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.RateLimiter;
 import io.waybill.catalog.Operation;
 import io.waybill.catalog.Reply;
@@ -130,7 +131,8 @@ public final class Mirrors {
                 throw new Refusal(
                         Problem.NO_SUCH_TABLE, "Table does not exist in the catalog that it mirrors: " + mirror.name());
             } else if (!mirror.placedAs(file.placement()).equals(mirror)) {
-                // Its new directories must be spared and opened before anybody reads there.
+                // The source has another table under the name, or has gone back to an earlier location.
+                mirror.requirePlaceOf(file.placement());
                 place(seen, mirror, mirror.placedAs(file.placement()), file.placement());
                 var _ = Parallel.await(ledger.propose(seen.command(null)));
                 return null;
@@ -180,7 +182,12 @@ public final class Mirrors {
                     "Waybill has a table of its own with the UUID " + table.uuid()
                             + ". If an import brought it and nothing has written to it, drop it without a purge, and import again");
         }
-        new Overlaps(transaction, true).place(mirror.name().namespace(), mirror.id(), null, table);
+        // Only this catalog's admins can allow an overlap, and the source's writers can set any property.
+        Placement unexcused = new Placement(
+                table.uuid(),
+                table.location(),
+                Maps.filterKeys(table.properties(), name -> !name.equals(Overlaps.ALLOWED)));
+        new Overlaps(transaction, true).place(mirror.name().namespace(), mirror.id(), null, unexcused);
         mirror.store(transaction, before);
     }
 }

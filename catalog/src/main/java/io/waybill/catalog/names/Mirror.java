@@ -6,11 +6,13 @@ import io.waybill.catalog.keys.Transaction;
 import io.waybill.ledger.KeyTag;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Rows;
+import io.waybill.ledger.UnavailableException;
 import io.waybill.ledger.Unpacker;
 import io.waybill.protocol.Problem;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.cleanup.ForeignDirectories;
 import io.waybill.tables.cleanup.ForeignDirectories.Use;
+import io.waybill.tables.files.Locations;
 import io.waybill.tables.state.Definition.Placement;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -71,6 +73,11 @@ public record Mirror(
                         .formatted(name));
     }
 
+    /** For a cut-over that another has overtaken. It leaves the key free, so that a resend finds the table cut over. */
+    public static UnavailableException hasChanged(TableIdentifier name) {
+        return new UnavailableException("The mirror " + name + " has just changed. Try again");
+    }
+
     public static boolean isIn(byte @Nullable [] nameRow) {
         return nameRow != null && Names.kindOf(nameRow) == Names.Kind.MIRROR;
     }
@@ -123,6 +130,7 @@ public record Mirror(
         if (mirror == null) {
             throw Names.noSuchTable(name); // The transaction is stale.
         }
+        mirror.requirePlaceOf(Placement.of(file));
         mirror.placedAs(Placement.of(file))
                 .cutOverAt(file.metadataFileLocation())
                 .store(transaction, mirror);
@@ -148,12 +156,24 @@ public record Mirror(
 
     /** With the place that the source's table has now. One that has moved still has files where it was. */
     public Mirror placedAs(Placement table) {
-        List<String> all = Stream.concat(
+        List<String> all = new ArrayList<>();
+        Stream.concat(
                         table.territory().directories().stream().map(ForeignDirectories::nameOf),
                         table.uuid().equals(uuid) ? directories.stream() : Stream.empty())
-                .distinct()
-                .toList();
+                .filter(directory -> !isInAny(all, directory))
+                .forEachOrdered(all::add);
         return new Mirror(name, id, source, original, table.uuid(), all, stage, lastFile, forkFile);
+    }
+
+    /** Only an admin's import gives a mirror a directory, since the source's writers could name any other table's. */
+    public void requirePlaceOf(Placement table) {
+        for (String directory : table.territory().directories()) {
+            if (!isInAny(directories, ForeignDirectories.nameOf(directory))) {
+                throw Refusal.badRequest(
+                        "The source's table now puts files in %s. If that is right, have an admin run `waybill import --follow` again"
+                                .formatted(directory));
+            }
+        }
     }
 
     /** Writes its row, and brings the index of directories up to it. */
@@ -190,6 +210,10 @@ public record Mirror(
         transaction.delete(Names.key(name));
         new LeftGrants(transaction, name).leave(uuid, caller);
         transaction.announce(Event.of(Event.Kind.DROP_TABLE, name, uuid));
+    }
+
+    private static boolean isInAny(List<String> outer, String directory) {
+        return outer.stream().anyMatch(it -> Locations.isUnder(it, directory + "/"));
     }
 
     private Stream<ForeignDirectories.Entry> entries() {

@@ -84,6 +84,9 @@ final class Target {
                 Names.key(change.name()),
                 Naming.of(transaction.uncheckedRows(), change.name()).row());
         this.namedId = Names.tableId(nameRow);
+        if (change.naming() == TableChange.Naming.CUT_OVER && !Mirror.isIn(nameRow)) {
+            throw Mirror.hasChanged(change.name());
+        }
         if (creates() && mayTakeName()) {
             Lane fresh;
             do {
@@ -97,7 +100,7 @@ final class Target {
 
     private boolean mayTakeName() {
         return switch (change.naming()) {
-            case CUT_OVER -> Mirror.isIn(nameRow);
+            case CUT_OVER -> true;
             case TAKE_OVER -> nameRow == null || namedId != null;
             default -> nameRow == null;
         };

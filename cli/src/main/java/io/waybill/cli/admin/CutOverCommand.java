@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.waybill.cli.Failure;
 import io.waybill.cli.NodeClient;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -20,10 +21,8 @@ import org.apache.iceberg.catalog.TableIdentifierParser;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Spec;
 
 @Command(
         name = "cut-over",
@@ -37,8 +36,8 @@ public final class CutOverCommand implements Callable<Integer> {
     private static final String FORKED = "forked";
     private static final String UNKNOWN = "unknown";
 
-    @Spec
-    private CommandSpec spec = CommandSpec.create();
+    @Mixin
+    private final Batch batch = new Batch();
 
     @Mixin
     private final Remote remote = new Remote();
@@ -97,40 +96,39 @@ public final class CutOverCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        NodeClient client = remote.patientClient();
-        return exit(batch().run(
-                        chosen.named(client), "tables", List.of(CUT_OVER, ALREADY_OURS), Names::ofTable, table -> {
-                            if (!isCutOver(table)) {
-                                String path = pathOf(table) + "/cut-over?accept-loss=" + acceptsLoss;
-                                var _ = client.postOnce(path, Map.of("source-stopped", sourceStopped));
-                            }
-                            JsonNode now;
-                            try {
-                                now = check(client, table);
-                            } catch (Failure e) {
-                                throw new Failure(
-                                        "It is Waybill's now, but its source has yet to be checked. " + e.getMessage(),
-                                        e);
-                            }
-                            if (isForked(now)) {
-                                throw new Failure(describeFork(now));
-                            } else if (!sourceStopped
-                                    && !isCutOver(table)
-                                    && !now.path("stage").asText().equals("closed")) {
-                                throw new Failure(
-                                        "It is Waybill's now, but the source has the table again. Drop it there, without a purge.");
-                            }
-                            return isCutOver(table) ? ALREADY_OURS : CUT_OVER;
-                        }));
+        NodeClient client = remote.client(Duration.ofMinutes(2));
+        return exit(batch.run(
+                chosen.named(client), "tables", List.of(CUT_OVER, ALREADY_OURS), Names::ofTable, table -> {
+                    if (!isCutOver(table)) {
+                        String path = pathOf(table) + "/cut-over?accept-loss=" + acceptsLoss;
+                        var _ = client.postOnce(path, Map.of("source-stopped", sourceStopped));
+                    }
+                    JsonNode now;
+                    try {
+                        now = check(client, table);
+                    } catch (Failure e) {
+                        throw new Failure(
+                                "It is Waybill's now, but its source has yet to be checked. " + e.getMessage(), e);
+                    }
+                    if (isForked(now)) {
+                        throw new Failure(describeFork(now));
+                    } else if (!sourceStopped
+                            && !isCutOver(table)
+                            && !now.path("stage").asText().equals("closed")) {
+                        throw new Failure(
+                                "It is Waybill's now, but the source has the table again. Drop it there, without a purge.");
+                    }
+                    return isCutOver(table) ? ALREADY_OURS : CUT_OVER;
+                }));
     }
 
     @Command(
             description =
                     "Show the mirrors, and ask the sources of the tables that are cut over for later commits. Exits with 1 at a fork.")
-    int status(@Mixin Remote remote, @Mixin Chosen chosen) {
+    int status(@Mixin Remote remote, @Mixin Batch batch, @Mixin Chosen chosen) {
         NodeClient client = remote.client();
         List<JsonNode> tables = chosen.among(client);
-        Batch.forEach(tables.stream().filter(CutOverCommand::isCutOver).toList(), table -> {
+        batch.forEach(tables.stream().filter(CutOverCommand::isCutOver).toList(), table -> {
             try {
                 ((ObjectNode) table).setAll((ObjectNode) check(client, table));
             } catch (Failure e) {
@@ -165,11 +163,12 @@ public final class CutOverCommand implements Callable<Integer> {
     @Command(description = "Stop watching the sources of tables that are cut over.")
     int forget(
             @Mixin Remote remote,
+            @Mixin Batch batch,
             @Mixin Chosen chosen,
             @Option(names = "--force", description = "Also if a table has forked, or its source does not answer.")
                     boolean force) {
         NodeClient client = remote.client();
-        return exit(batch().run(chosen.named(client), "tables", List.of("forgotten"), Names::ofTable, table -> {
+        return exit(batch.run(chosen.named(client), "tables", List.of("forgotten"), Names::ofTable, table -> {
             if (!isCutOver(table)) {
                 throw new Failure("It is still a mirror. Cut it over, or drop it with `waybill table drop`.");
             }
@@ -212,10 +211,6 @@ public final class CutOverCommand implements Callable<Integer> {
 
     private static String pathOf(JsonNode table) {
         return Names.tablePath(Names.ofTable(table));
-    }
-
-    private Batch batch() {
-        return new Batch(spec.commandLine().getOut(), spec.commandLine().getErr());
     }
 
     private static int exit(boolean isWell) {

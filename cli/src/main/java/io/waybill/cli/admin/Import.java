@@ -71,6 +71,7 @@ final class Import {
     private final Set<Namespace> ready = ConcurrentHashMap.newKeySet();
 
     private final Map<Namespace, Map<String, String>> planned = new ConcurrentHashMap<>();
+    private final Map<Namespace, String> withoutViews = new ConcurrentHashMap<>();
     private volatile boolean isIncomplete;
 
     Import(ImportSource source, RESTCatalog target, Supplier<NodeClient> nodes, Options options, Batch batch) {
@@ -80,7 +81,7 @@ final class Import {
         this.options = options;
         this.batch = batch;
         this.isChosen = options.selection.test();
-        this.renamed = new Renamed(source, target, options::inSource);
+        this.renamed = new Renamed(source, target, options::inSource, batch);
         this.done = options.isDryRun
                 ? (options.follows ? "to mirror" : "to import")
                 : options.follows ? "mirrored" : "imported";
@@ -105,7 +106,7 @@ final class Import {
         List<Namespace> level = list(options.selection.root());
         while (!level.isEmpty()) {
             Queue<Namespace> next = new ConcurrentLinkedQueue<>();
-            Batch.forEach(level, namespace -> {
+            batch.forEach(level, namespace -> {
                 try {
                     next.addAll(list(namespace));
                 } catch (RuntimeException e) {
@@ -115,6 +116,13 @@ final class Import {
             });
             level = List.copyOf(next);
         }
+        withoutViews.entrySet().stream()
+                .findAny()
+                .ifPresent(one -> batch.say("The source lists no views in %s%s: %s"
+                        .formatted(
+                                one.getKey(),
+                                withoutViews.size() > 1 ? " and " + (withoutViews.size() - 1) + " more" : "",
+                                one.getValue())));
         options.selection
                 .unmatchedBy(items.stream().map(Item::name).toList())
                 .forEach(pattern -> fail("The source has nothing that matches " + pattern + "."));
@@ -140,7 +148,7 @@ final class Import {
                 create(options.inTarget(namespace));
             }
             source.catalog().listTables(namespace).forEach(name -> found.add(new Item(name, false)));
-            source.viewsIn(namespace, why -> batch.say("The source lists no views in " + namespace + ": " + why))
+            source.viewsIn(namespace, why -> withoutViews.putIfAbsent(namespace, why))
                     .forEach(name -> found.add(new Item(name, true)));
             found.removeIf(item -> !isChosen.test(item.name) || (options.onlyViews && !item.isView));
             if (!found.isEmpty()) {

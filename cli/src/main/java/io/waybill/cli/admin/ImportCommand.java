@@ -40,10 +40,8 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Spec;
 
 @Command(
         name = "import",
@@ -52,8 +50,8 @@ import picocli.CommandLine.Spec;
             "Stop that catalog's writers first, or give --follow."
         })
 public final class ImportCommand implements Callable<Integer> {
-    @Spec
-    private CommandSpec spec = CommandSpec.create();
+    @Mixin
+    private final Batch batch = new Batch();
 
     @Parameters(paramLabel = "SOURCE", description = "The other catalog's URI: https://..., jdbc:... or thrift://...")
     private String source = "";
@@ -122,12 +120,7 @@ public final class ImportCommand implements Callable<Integer> {
                 Suppliers.memoize(() -> login.apply(new NodeClient(nodes, Duration.ofMinutes(2))));
         try (ImportSource from = new ImportSource(settings, client);
                 RESTCatalog to = connectToWaybill()) {
-            var work = new Import(
-                    from,
-                    to,
-                    client,
-                    options,
-                    new Batch(spec.commandLine().getOut(), spec.commandLine().getErr()));
+            var work = new Import(from, to, client, options, batch);
             BiConsumer<Namespace, TableMetadata> requireRetention = null;
             // Iceberg's protocol has no inheritance, so only a source that is Waybill is asked.
             if (from.catalog() instanceof RESTCatalog rest
@@ -158,7 +151,7 @@ public final class ImportCommand implements Callable<Integer> {
         } else if (settings.type().equals("rest")
                 && !properties.getOrDefault(CatalogProperties.URI, "").matches("https?://.+")) {
             throw new Failure.Usage(
-                    "The source's URI begins with http://, https://, jdbc: or thrift://, unless a --source-property gives its type.");
+                    "A source looks like http://host:8181, jdbc:... or thrift://host:9083, unless a --source-property gives its type.");
         }
         return settings;
     }

@@ -35,6 +35,10 @@ final class Remote extends Output {
         return client(uris, Duration.ofSeconds(30));
     }
 
+    NodeClient client(Duration usualTimeout) {
+        return client(uris, usualTimeout);
+    }
+
     /** For a call that copies or reads a node's whole state. */
     NodeClient patientClient() {
         return client(uris, Duration.ofHours(1));

@@ -8,8 +8,6 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -27,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class Renamed {
     private final ImportSource source;
     private final RESTCatalog target;
+    private final Batch batch;
     private final Function<Namespace, @Nullable Namespace> inSource;
     private final Supplier<Index> tables;
     private final Supplier<Index> views;
@@ -48,7 +47,8 @@ final class Renamed {
         }
     }
 
-    Renamed(ImportSource source, RESTCatalog target, Function<Namespace, @Nullable Namespace> inSource) {
+    Renamed(ImportSource source, RESTCatalog target, Function<Namespace, @Nullable Namespace> inSource, Batch batch) {
+        this.batch = batch;
         this.inSource = inSource;
         this.source = source;
         this.target = target;
@@ -92,23 +92,21 @@ final class Renamed {
 
     private Index index(Function<Namespace, List<TableIdentifier>> list, Function<TableIdentifier, String> uuidOf) {
         Index found = new Index(new ConcurrentHashMap<>(), new ConcurrentLinkedQueue<>());
-        try (ExecutorService workers = Executors.newFixedThreadPool(Batch.AT_ONCE)) {
-            below(Namespace.empty())
-                    .flatMap(namespace -> unlessDropped(() -> list.apply(namespace)))
-                    .forEach(name -> workers.execute(() -> {
-                        try {
-                            String uuid = unlessMissing(uuidOf, name);
-                            if (uuid != null) {
-                                found.byUuid
-                                        .computeIfAbsent(uuid, _ -> new ConcurrentLinkedQueue<>())
-                                        .add(name);
-                            }
-                        } catch (RuntimeException e) {
-                            found.doubts.add(
-                                    "Cannot tell whether it is in Waybill as %s: %s".formatted(name, e.getMessage()));
-                        }
-                    }));
-        }
+        List<TableIdentifier> all = below(Namespace.empty())
+                .flatMap(namespace -> unlessDropped(() -> list.apply(namespace)))
+                .toList();
+        batch.forEach(all, name -> {
+            try {
+                String uuid = unlessMissing(uuidOf, name);
+                if (uuid != null) {
+                    found.byUuid
+                            .computeIfAbsent(uuid, _ -> new ConcurrentLinkedQueue<>())
+                            .add(name);
+                }
+            } catch (RuntimeException e) {
+                found.doubts.add("Cannot tell whether it is in Waybill as %s: %s".formatted(name, e.getMessage()));
+            }
+        });
         return found;
     }
 

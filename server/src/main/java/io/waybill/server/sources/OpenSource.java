@@ -1,6 +1,5 @@
 package io.waybill.server.sources;
 
-import java.util.Optional;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.base.Suppliers;
@@ -11,6 +10,7 @@ import io.waybill.server.http.Threads;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -54,16 +54,16 @@ final class OpenSource implements Source, Closeable {
     }
 
     private static @Nullable String fileIn(Catalog source, TableIdentifier table) {
-            try {
-                // A missing db.t.history would load as a part of db.t, which has no operations of its own.
-                return source.loadTable(table) instanceof HasTableOperations loaded
-                        ? loaded.operations().current().metadataFileLocation()
-                        : null;
-            } catch (SourceFiles.Located file) {
-                return file.location();
-            } catch (NoSuchTableException | NoSuchNamespaceException _) {
-                return null;
-            }
+        try {
+            // A missing db.t.history would load as a part of db.t, which has no operations of its own.
+            return source.loadTable(table) instanceof HasTableOperations loaded
+                    ? loaded.operations().current().metadataFileLocation()
+                    : null;
+        } catch (SourceFiles.Located file) {
+            return file.location();
+        } catch (NoSuchTableException | NoSuchNamespaceException _) {
+            return null;
+        }
     }
 
     @Override
