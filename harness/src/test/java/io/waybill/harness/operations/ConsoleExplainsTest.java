@@ -1,5 +1,7 @@
 package io.waybill.harness.operations;
 
+import java.util.Map;
+import io.waybill.tables.state.Profile;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
@@ -121,6 +123,36 @@ class ConsoleExplainsTest {
         }
 
         browser.awaitText("Requests were turned away.", "got a 429 in the last minute");
+    }
+
+    @Test
+    void aUsedUpQuotaIsNamedBesideItsCallersAndItsWarehouse() {
+        create("scans");
+        cluster.admin().post("/v1/admin/quotas", Map.of("requests-per-second", 1));
+        HttpRequest load = HttpRequest.newBuilder(cluster.uris().getFirst().resolve("/v1/namespaces/depot/tables/scans"))
+                .header(Headers.TIMEOUT, "100")
+                .build();
+        await().atMost(Duration.ofSeconds(50))
+                .pollInterval(Duration.ofMillis(1))
+                .until(() -> http.send(load, BodyHandlers.discarding()).statusCode() == 429);
+
+        browser.awaitText("A quota is used up.", "requests of anonymous callers", "Costliest principals", "Anonymous");
+        browser.follow("default").awaitText("depot.scans");
+    }
+
+    @Test
+    void upkeepShowsItsTablesAndWhoHasOne() {
+        catalog.buildTable(TableIdentifier.of("depot", "scans"), Lake.SCHEMA)
+                .withProperty(Profile.PROPERTY, Profile.STREAMING)
+                .create();
+        create("plain");
+        String upkeep = "/v1/namespaces/depot/tables/scans/upkeep/";
+        cluster.admin().post(upkeep + "lease", Map.of("worker", "w1", "progress", ""));
+        cluster.admin().post(upkeep + "release", Map.of("worker", "w1", "run", Map.of("outcome", "failed", "detail", MARKUP)));
+
+        browser.follow("Upkeep").awaitText("depot.scans", "Idle", "failed", MARKUP);
+        assertThat(browser.text()).doesNotContain("depot.plain");
+        browser.follow("depot.scans").awaitText("Compaction", "failed", MARKUP);
     }
 
     @Test

@@ -1,5 +1,15 @@
 package io.waybill.harness.operations;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.net.http.HttpResponse;
+import java.io.IOException;
+import org.apache.iceberg.util.JsonUtil;
+import io.waybill.cli.Ports;
+import java.util.Set;
+import java.nio.charset.StandardCharsets;
+import java.util.TreeSet;
+import java.net.URLEncoder;
 import static io.waybill.harness.operations.Operator.program;
 import static io.waybill.harness.operations.Operator.waybill;
 import static org.apache.iceberg.types.Types.NestedField.optional;
@@ -291,6 +301,52 @@ class LookingInTest {
         new Shell(alerts.getParent(), Map.of())
                 .run(program("promtool"), "test", "rules", "alerts-test.yml")
                 .output();
+    }
+
+    @Test
+    void everyQueryOfTheDashboardHasAnAnswer(@TempDir Path dir) throws Exception {
+        JsonNode dashboard = JsonUtil.mapper().readTree(Operator.CHECKOUT.resolve("deploy/grafana.json").toFile());
+        Set<String> unanswered = new TreeSet<>(dashboard.findValuesAsText("expr"));
+        assertThat(unanswered).isNotEmpty();
+        String targets = cluster.uris().stream().map(URI::getAuthority).collect(Collectors.joining("\", \"", "[\"", "\"]"));
+        Files.writeString(dir.resolve("prometheus.yml"), """
+                global: {scrape_interval: 1s}
+                scrape_configs: [{job_name: waybill, static_configs: [{targets: %s}]}]
+                """.formatted(targets));
+        String address = Ports.HOST + ":" + cluster.ports().spare(0);
+        Process prometheus = new Shell(dir, Map.of())
+                .command(program("prometheus"), "--config.file=prometheus.yml", "--storage.tsdb.path=series", "--web.listen-address=" + address)
+                .redirectErrorStream(true)
+                .redirectOutput(dir.resolve("log").toFile())
+                .start();
+        try {
+            AtomicInteger tables = new AtomicInteger();
+            await().atMost(Duration.ofMinutes(3)).pollInterval(Duration.ofSeconds(1)).ignoreException(IOException.class).untilAsserted(() -> {
+                // A rate needs requests between two scrapes.
+                String table = "charted" + tables.incrementAndGet();
+                commitTwiceAndConflict(table);
+                catalog.loadTable(TableIdentifier.of(DEPOT, table));
+                catalog.dropTable(TableIdentifier.of(DEPOT, table), false);
+                for (String query : List.copyOf(unanswered)) {
+                    if (hasNumber(address, query)) {
+                        unanswered.remove(query);
+                    }
+                }
+                assertThat(unanswered).isEmpty();
+            });
+        } finally {
+            prometheus.destroyForcibly().waitFor();
+        }
+    }
+
+    /** With the variables that Grafana would fill in. */
+    private boolean hasNumber(String prometheus, String query) throws IOException, InterruptedException {
+        String filled = query.replace("$job", "waybill").replace("$instance", ".*").replace("$__rate_interval", "1m");
+        URI uri = URI.create("http://" + prometheus + "/api/v1/query?query=" + URLEncoder.encode(filled, StandardCharsets.UTF_8));
+        HttpResponse<String> answer = http.send(HttpRequest.newBuilder(uri).build(), BodyHandlers.ofString());
+        return answer.statusCode() == 200
+                && JsonUtil.mapper().readTree(answer.body()).findValues("value").stream()
+                        .anyMatch(sample -> !sample.path(1).asText().equals("NaN"));
     }
 
     @Test

@@ -34,6 +34,7 @@ public final class Console {
                 file("key.js", SCRIPT),
                 file("table.js", SCRIPT),
                 file("health.js", SCRIPT),
+                file("upkeep.js", SCRIPT),
                 file("tables.js", SCRIPT));
     }
 

@@ -6,12 +6,13 @@ import { addressOf, get, h, knownMembers, millis, nodeLink, prefix, Problem, tim
 import { redraw } from "./redraw.js";
 import { table } from "./table.js";
 import { tables } from "./tables.js";
+import { upkeep } from "./upkeep.js";
 
 /**
  * A view takes the route, which it may make more exact, and a list, to which it adds a sentence for each thing that it
  * lacks. It returns elements.
  */
-const VIEWS = new Map(Object.entries({ overview, tables, table, health, key }));
+const VIEWS = new Map(Object.entries({ overview, tables, table, health, upkeep, key }));
 const REFRESH_MS = 2000;
 const [OVERVIEW_STALE_MS, OTHERS_STALE_MS] = [6000, 60_000];
 const $ = (selector) => document.querySelector(selector);
@@ -123,7 +124,7 @@ function onSubmit(form, action) {
 
 const goTo = (route) => history.pushState(null, "", addressOf(route));
 $("#warehouse").addEventListener("change", (event) => {
-  goTo({ view: visit.view === health ? "health" : "tables", prefix: event.target.value });
+  goTo({ view: [health, upkeep].includes(visit.view) ? visit.view.name : "tables", prefix: event.target.value });
   open();
 });
 onSubmit("#search", (q) => goTo({ view: "tables", q }));

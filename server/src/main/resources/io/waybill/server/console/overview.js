@@ -1,5 +1,5 @@
 import { chart } from "./chart.js";
-import { card, code, count, getOverview, grid, h, millis, nodeLink, pair, pill, rate, sum, tableLink, tile, tiles } from "./page.js";
+import { bytes, card, code, count, getOverview, grid, h, link, millis, nodeLink, pair, pill, rate, sum, tableLink, tile, tiles, visible, warehouses } from "./page.js";
 import { stageBars, stagesOf } from "./stages.js";
 import { LOW_WEIGHT, silenceOf, SLOW_COMMIT_MS, troubles, verdict, VITALS } from "./trouble.js";
 
@@ -11,6 +11,12 @@ const TALLY = [
   ["Refusals", ({ tally }) => marked(count(tally.refusals), tally.refusals), true],
   ["Replays", ({ tally }) => count(tally.replays), true],
   ["Longest wait", ({ tally }) => millis(tally["longest-wait-ms"]), true],
+];
+
+const USE = [
+  ["Requests", (use) => rate(use.requests), true],
+  ["Overloaded", (use) => marked(rate(use.overloaded), use.overloaded), true],
+  ["Over quota", (use) => marked(rate(use["over-quota"]), use["over-quota"]), true],
 ];
 
 export async function overview(_, gaps) {
@@ -49,6 +55,7 @@ export async function overview(_, gaps) {
         stageBars(stages, stands ? "No node is ready, so no commit can land." : "No commit ended in the last minute."))),
     card("Members", "", members(nodes)),
     starvingWriters(starving),
+    callers(cluster),
     card("Busiest tables", "last minute",
       grid(tables.slice(0, 10), [["Table", tableLink], ...TALLY],
         minute.some((second) => second.commits) ? "Tables are counted every five seconds." : "No commits in the last minute.")),
@@ -71,6 +78,22 @@ export const starvingWriters = (rows) => rows.length > 0 && card("Starving write
   ["First attempt", (row) => `${millis(row["waited-ms"])} ago`, true],
   ["Last attempt", (row) => `${millis(row["silent-ms"])} ago`, true],
 ]));
+
+function callers({ principals = [], warehouses: busiest = [] }) {
+  const [note, none] = ["each second, over the last minute", "No requests in the last minute."];
+  const warehouseLink = ({ name }) => {
+    const [prefix] = [...warehouses].find(([, known]) => known === name) ?? [];
+    return prefix == null ? name : link({ view: "tables", prefix }, name);
+  };
+  return pair(
+    card("Costliest principals", note, grid(principals.slice(0, 10), [
+      ["Principal", ({ name }) => (name ? code(visible(name)) : "Anonymous")],
+      ["Cores", (use) => use.cores.toFixed(2), true],
+      ["Bytes", (use) => bytes(use.bytes), true],
+      ...USE,
+    ], none)),
+    card("Busiest warehouses", note, grid(busiest.slice(0, 10), [["Warehouse", warehouseLink], ...USE], none)));
+}
 
 function headline(nodes, recent, p99, isWell) {
   const perSecond = (field) => sum(recent, (second) => second[field]) / recent.length;

@@ -94,6 +94,9 @@ export function segment(name) {
   return encodeURIComponent(name);
 }
 
+/** The namespace has its levels joined as in a path. */
+export const tablePath = (namespace, name) => `/v1/namespaces/${segment(namespace)}/tables/${segment(name)}`;
+
 export async function get(path, seconds = 30) {
   const token = sessionStorage.getItem("token");
   if (token && !/^[!-~]{1,8000}$/.test(token)) throw new Problem("That is not a token.", 401);

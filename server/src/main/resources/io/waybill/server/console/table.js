@@ -1,7 +1,8 @@
 import { findingPill } from "./health.js";
 import { starvingWriters, unheard, writers } from "./overview.js";
-import { bytes, card, code, count, facts, get, getOverview, grid, h, link, pager, pair, pill, prefix, Problem, segment, tile, tiles, time, visible, withQuery } from "./page.js";
+import { bytes, card, code, count, facts, get, getOverview, grid, h, link, pager, pair, pill, prefix, Problem, tablePath, tile, tiles, time, visible, withQuery } from "./page.js";
 import { trail } from "./tables.js";
+import { upkeepCard } from "./upkeep.js";
 
 const PAGE = 100;
 
@@ -15,11 +16,13 @@ export async function table(route, gaps) {
   const currentId = metadata.refs.main?.["snapshot-id"];
   // Snapshots that have landed since would stand above main, as they do after a rollback.
   const start = route.cursor ? { cursor: route.cursor } : { snapshot: route.snapshot || metadata.snapshots.at(-1)?.["snapshot-id"] };
-  const [current, page, upkeep, cluster] = await Promise.all([
+  const [current, page, upkeep, compaction, cluster] = await Promise.all([
     // After a rollback, or many commits to another branch, the current snapshot is not among the newest.
     currentId == null ? null : pageOf({ snapshot: `${currentId}` }, 1).then(({ entries }) => entries[0], lacking("The current snapshot")),
     pageOf(start, PAGE).catch(lacking("The history")),
     get(withQuery("/v1/table-search", { namespace, name })).then(({ tables }) => tables[0], lacking("The table's health")),
+    // No table has upkeep while a node runs 0.5.0.
+    get(`${path}/upkeep`).catch((error) => (error.status === 422 ? null : lacking("The table's upkeep")(error))),
     // Reading a table takes a smaller grant than reading everyone's activity.
     getOverview(5).catch((error) => (error.status === 403 ? null : lacking("The writers")(error))),
   ]);
@@ -38,6 +41,7 @@ export async function table(route, gaps) {
       tile("snapshots", count(sizes.snapshots))),
     upkeep?.findings.length > 0 && card("Needs upkeep", "", grid(upkeep.findings, [
       ["Finding", findingPill], ["Detail", (it) => it.detail], ["Remedy", (it) => it.remedy]])),
+    upkeepCard(compaction),
     starvingWriters(cluster?.starving.filter(isThis) ?? []),
     pair(card("Table", "", facts([
       ["Current snapshot", currentId == null ? "None" : [
@@ -67,7 +71,7 @@ async function find(route) {
 
 async function read({ namespace, name }) {
   if (!namespace || !name) throw new Problem("This address names no table. Search for one by its name.");
-  const path = `/v1/namespaces/${segment(namespace)}/tables/${segment(name)}`;
+  const path = tablePath(namespace, name);
   return { ...(await get(`${path}/changes?newest=${PAGE}`)), namespace, name, path };
 }
 

@@ -1,5 +1,5 @@
 // Says in words what is wrong with the cluster, causes before their effects.
-import { count, fullName, h, millis, sum } from "./page.js";
+import { count, fullName, h, millis, sum, visible } from "./page.js";
 
 /** For each of a node's vitals: the time from which it is trouble, that trouble's name, and what was timed. */
 export const VITALS = {
@@ -10,6 +10,7 @@ export const VITALS = {
 export const SLOW_COMMIT_MS = 1000;
 export const LOW_WEIGHT = 50;
 const ARCHIVE_BEHIND_SECONDS = 10;
+const MOST_NAMED = 3;
 const [MANY_TURNED_DOWN, SHARE_TURNED_DOWN] = [5, 0.1];
 
 /** For how many milliseconds a node has been without storage, or 0. Its time for a request is then an old one. */
@@ -27,7 +28,7 @@ function turningDown(tables, field) {
 }
 
 /** Returns a list of { tone, title, detail }. */
-export function troubles({ nodes, tables, starving }, minute, p99, stages) {
+export function troubles({ nodes, tables, starving, principals = [] }, minute, p99, stages) {
   const found = [];
   const note = (tone, title, detail) => found.push({ tone, title, detail });
   const ofNodes = (isIll, describe, report) => nodes.some(isIll) && report(nodes.filter(isIll).map(describe));
@@ -56,6 +57,11 @@ export function troubles({ nodes, tables, starving }, minute, p99, stages) {
   for (const [field, tone, title, status] of [["failed", "bad", "Requests have failed.", "5xx"], ["shed", "warn", "Requests were turned away.", "429"]]) {
     const some = sum(minute, (second) => second[field]);
     if (some) note(tone, title, `${count(some)} of ${count(sum(minute, (second) => second.requests))} got a ${status} in the last minute.`);
+  }
+  const capped = principals.filter((use) => use["over-quota"] > 0).map(({ name }) => visible(name) || "anonymous callers");
+  if (capped.length) {
+    const some = capped.length > MOST_NAMED ? [...capped.slice(0, MOST_NAMED), "others"] : capped;
+    note("warn", "A quota is used up.", `In the last minute requests of ${list(some)} got a 429 for one.`);
   }
   for (const [field, title, what, meaning] of [
     ["conflicts", "Commits are losing races.", "got a conflict", "A writer that runs out of retries gives up."],
