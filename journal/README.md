@@ -112,6 +112,8 @@ Each page records one decision: the problem, the options with their numbers, and
 - [The accept queue, and each table's work](accept-queue.md)
 - [One scheduler](scheduler.md)
 - [Quotas](quotas.md)
+- [Vended keys for a million tables](vended-keys-at-scale.md)
+- [Setting up three million tables](large-catalog-set-up.md)
 - [Keeping requests within the heap](memory.md)
 - [Large requests and uneven traffic](large-requests.md)
 - [Virtual threads that deadlock while loading classes](class-loading-deadlock.md)

@@ -66,6 +66,11 @@ public enum FormatLevel {
         return isAtLeast(V4);
     }
 
+    /** A node of 0.5.0 could not read another's request for vended keys. */
+    public boolean sharesVendedKeys() {
+        return isAtLeast(V4);
+    }
+
     /** A node of 0.5.0 could not apply an edit that adds to a number, and would enforce no quota. */
     public boolean hasQuotas() {
         return isAtLeast(V4);

@@ -12,6 +12,7 @@ public interface Messenger {
         SLOW_COMMITS,
         REQUEST,
         SPENDING,
+        KEYS,
         LARGE_REQUEST
     }
 

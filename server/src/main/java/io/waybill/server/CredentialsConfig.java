@@ -3,8 +3,10 @@ package io.waybill.server;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
+import com.google.common.hash.Hashing;
 import io.waybill.catalog.names.TableDirectories;
 import io.waybill.protocol.WarehouseId;
+import io.waybill.server.credentials.KeyExchange;
 import io.waybill.server.credentials.Mechanism;
 import io.waybill.server.credentials.NamespaceSetting;
 import io.waybill.server.credentials.Signing;
@@ -18,9 +20,11 @@ import java.net.URI;
 import java.net.URLDecoder;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
@@ -89,7 +93,8 @@ final class CredentialsConfig {
 
     /** Null if engines bring their own keys. */
     @Nullable
-    Mechanism mechanism(Consumer<String> deleteFile, URI self, SharedCaches caches, InstantSource clock) {
+    Mechanism mechanism(
+            Consumer<String> deleteFile, URI self, SharedCaches caches, KeyExchange exchange, InstantSource clock) {
         Supplier<Signing> signing = () -> new Signing(
                 new EngineSigner(config.storage(), config.client().get("s3.endpoint")),
                 deleteFile,
@@ -100,7 +105,7 @@ final class CredentialsConfig {
         return switch (mode) {
             case "sts" ->
                 new Vending(
-                        () -> new Sts(config.storage(), stsEndpoint),
+                        new Vending.Source(() -> new Sts(config.storage(), stsEndpoint), hashOfSource(), exchange),
                         config.flag(Option.APPENDERS_KEYS_WRITE) ? null : signing.get(),
                         terms,
                         caches,
@@ -112,6 +117,12 @@ final class CredentialsConfig {
 
     TableDirectories.Bounds bounds() {
         return new TableDirectories.Bounds(config.catalog().warehouses(), config.list(Option.ARCHIVE_LOCATION));
+    }
+
+    private String hashOfSource() {
+        List<?> settings =
+                Arrays.asList(terms.warehouse(), new TreeMap<>(config.storage()), stsEndpoint, terms.lifetime());
+        return Hashing.sha256().hashString(settings.toString(), UTF_8).toString();
     }
 
     private NamespaceSetting byNamespace(Option fallback) {

@@ -17,6 +17,7 @@ import io.waybill.catalog.Request;
 import io.waybill.catalog.events.Events;
 import io.waybill.catalog.health.HealthScan;
 import io.waybill.catalog.upkeep.Chore;
+import io.waybill.ledger.FormatLevel;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.UnavailableException;
 import io.waybill.ledger.WatchedLedger;
@@ -31,6 +32,7 @@ import io.waybill.server.api.HealthApi;
 import io.waybill.server.api.IcebergApi;
 import io.waybill.server.api.Service;
 import io.waybill.server.console.Console;
+import io.waybill.server.credentials.KeyExchange;
 import io.waybill.server.http.Acceptor;
 import io.waybill.server.http.Batching;
 import io.waybill.server.http.CarrierWatchdog;
@@ -183,7 +185,15 @@ public final class Node implements AutoCloseable {
 
         platform = Platform.system(this::commitDelay, metrics.costs()::payerOfCaller);
         WarehouseOpener opener = new WarehouseOpener(
-                config, security, secrets, ledger, access, metrics, halfOfTheCores(), seams.clock());
+                config,
+                security,
+                secrets,
+                ledger,
+                access,
+                metrics,
+                new KeyExchange(config.id(), this::homesOfKeys, raft.messenger()),
+                halfOfTheCores(),
+                seams.clock());
         sources = new OpenSources(ledger, secrets, this::memberIds);
         warehouses = openWarehouses(ledger, opener);
         warehouseEditor = new WarehouseEditor(
@@ -502,6 +512,10 @@ public final class Node implements AutoCloseable {
 
     private Reply askOwner(Request request) {
         return router.ask(request);
+    }
+
+    private Set<String> homesOfKeys() {
+        return FormatLevel.inForce(raft.rows()).sharesVendedKeys() ? liveness.live() : Set.of();
     }
 
     private Set<String> otherLiveNodes() {

@@ -13,6 +13,7 @@ import io.waybill.protocol.WarehouseId;
 import io.waybill.server.api.Front;
 import io.waybill.server.api.MappedTables;
 import io.waybill.server.credentials.Delegation;
+import io.waybill.server.credentials.KeyExchange;
 import io.waybill.server.credentials.Mechanism;
 import io.waybill.server.credentials.Signing;
 import io.waybill.server.metrics.Metrics;
@@ -44,6 +45,7 @@ record WarehouseOpener(
         Ledger ledger,
         AccessControl access,
         Metrics metrics,
+        KeyExchange keys,
         Executor scanners,
         InstantSource clock) {
 
@@ -52,7 +54,7 @@ record WarehouseOpener(
         Ledger own = WarehouseLedger.of(ledger, id);
         CredentialsConfig credentials = new CredentialsConfig(id, config, security.authenticates());
         Mechanism mechanism =
-                credentials.mechanism(storage::deleteFile, security.uriOf(node.self()), catalog.caches(), clock);
+                credentials.mechanism(storage::deleteFile, security.uriOf(node.self()), catalog.caches(), keys, clock);
         Delegation delegation = mechanism != null && access instanceof TokenAccess secured
                 ? new Delegation(own, credentials.bounds(), secured.grantsIn(id), mechanism, catalog.caches(), clock)
                 : null;

@@ -9,6 +9,7 @@ import com.google.common.io.MoreFiles;
 import io.waybill.catalog.names.Homes;
 import io.waybill.catalog.warehouses.WarehouseRow;
 import io.waybill.protocol.FileNames;
+import io.waybill.server.credentials.KeyExchange;
 import io.waybill.server.credentials.Mechanism;
 import io.waybill.storage.Storage;
 import io.waybill.storage.s3.MappedBuckets;
@@ -185,8 +186,8 @@ public record WarehouseSites(NodeConfig node, boolean authenticates) {
         CredentialsConfig credentials = new CredentialsConfig(row.id(), config, authenticates);
         List<String> roots = config.catalog().warehouses();
         try (FileIO io = Storage.open(roots, config.storage());
-                Mechanism mechanism =
-                        credentials.mechanism(_ -> {}, URI.create(""), new SharedCaches(), InstantSource.system())) {
+                Mechanism mechanism = credentials.mechanism(
+                        _ -> {}, URI.create(""), new SharedCaches(), KeyExchange.alone(), InstantSource.system())) {
             trial.accept(new Warehouse(io, roots, true, new Parallel(Runnable::run), () -> false), io);
             if (mechanism != null) {
                 mechanism.tryOut(row.location());

@@ -1,7 +1,5 @@
 package io.waybill.harness.operations;
 
-import java.util.Map;
-import io.waybill.tables.state.Profile;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
@@ -12,6 +10,7 @@ import io.waybill.catalog.Lake;
 import io.waybill.cli.LocalCluster;
 import io.waybill.protocol.Headers;
 import io.waybill.protocol.Keys;
+import io.waybill.tables.state.Profile;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.URI;
@@ -22,6 +21,7 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -129,7 +129,8 @@ class ConsoleExplainsTest {
     void aUsedUpQuotaIsNamedBesideItsCallersAndItsWarehouse() {
         create("scans");
         cluster.admin().post("/v1/admin/quotas", Map.of("requests-per-second", 1));
-        HttpRequest load = HttpRequest.newBuilder(cluster.uris().getFirst().resolve("/v1/namespaces/depot/tables/scans"))
+        HttpRequest load = HttpRequest.newBuilder(
+                        cluster.uris().getFirst().resolve("/v1/namespaces/depot/tables/scans"))
                 .header(Headers.TIMEOUT, "100")
                 .build();
         await().atMost(Duration.ofSeconds(50))
@@ -148,7 +149,8 @@ class ConsoleExplainsTest {
         create("plain");
         String upkeep = "/v1/namespaces/depot/tables/scans/upkeep/";
         cluster.admin().post(upkeep + "lease", Map.of("worker", "w1", "progress", ""));
-        cluster.admin().post(upkeep + "release", Map.of("worker", "w1", "run", Map.of("outcome", "failed", "detail", MARKUP)));
+        cluster.admin()
+                .post(upkeep + "release", Map.of("worker", "w1", "run", Map.of("outcome", "failed", "detail", MARKUP)));
 
         browser.follow("Upkeep").awaitText("depot.scans", "Idle", "failed", MARKUP);
         assertThat(browser.text()).doesNotContain("depot.plain");

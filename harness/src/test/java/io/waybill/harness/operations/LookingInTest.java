@@ -1,15 +1,5 @@
 package io.waybill.harness.operations;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Collectors;
-import java.net.http.HttpResponse;
-import java.io.IOException;
-import org.apache.iceberg.util.JsonUtil;
-import io.waybill.cli.Ports;
-import java.util.Set;
-import java.nio.charset.StandardCharsets;
-import java.util.TreeSet;
-import java.net.URLEncoder;
 import static io.waybill.harness.operations.Operator.program;
 import static io.waybill.harness.operations.Operator.waybill;
 import static org.apache.iceberg.types.Types.NestedField.optional;
@@ -21,13 +11,18 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.waybill.catalog.Lake;
 import io.waybill.cli.Await;
 import io.waybill.cli.LocalCluster;
+import io.waybill.cli.Ports;
 import io.waybill.protocol.Headers;
 import io.waybill.protocol.Keys;
+import java.io.IOException;
 import java.net.URI;
+import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -36,9 +31,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.Schema;
@@ -48,6 +47,7 @@ import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.exceptions.NoSuchTableException;
 import org.apache.iceberg.rest.RESTCatalog;
 import org.apache.iceberg.types.Types;
+import org.apache.iceberg.util.JsonUtil;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -305,35 +305,44 @@ class LookingInTest {
 
     @Test
     void everyQueryOfTheDashboardHasAnAnswer(@TempDir Path dir) throws Exception {
-        JsonNode dashboard = JsonUtil.mapper().readTree(Operator.CHECKOUT.resolve("deploy/grafana.json").toFile());
+        JsonNode dashboard = JsonUtil.mapper()
+                .readTree(Operator.CHECKOUT.resolve("deploy/grafana.json").toFile());
         Set<String> unanswered = new TreeSet<>(dashboard.findValuesAsText("expr"));
         assertThat(unanswered).isNotEmpty();
-        String targets = cluster.uris().stream().map(URI::getAuthority).collect(Collectors.joining("\", \"", "[\"", "\"]"));
+        String targets =
+                cluster.uris().stream().map(URI::getAuthority).collect(Collectors.joining("\", \"", "[\"", "\"]"));
         Files.writeString(dir.resolve("prometheus.yml"), """
                 global: {scrape_interval: 1s}
                 scrape_configs: [{job_name: waybill, static_configs: [{targets: %s}]}]
                 """.formatted(targets));
         String address = Ports.HOST + ":" + cluster.ports().spare(0);
         Process prometheus = new Shell(dir, Map.of())
-                .command(program("prometheus"), "--config.file=prometheus.yml", "--storage.tsdb.path=series", "--web.listen-address=" + address)
+                .command(
+                        program("prometheus"),
+                        "--config.file=prometheus.yml",
+                        "--storage.tsdb.path=series",
+                        "--web.listen-address=" + address)
                 .redirectErrorStream(true)
                 .redirectOutput(dir.resolve("log").toFile())
                 .start();
         try {
             AtomicInteger tables = new AtomicInteger();
-            await().atMost(Duration.ofMinutes(3)).pollInterval(Duration.ofSeconds(1)).ignoreException(IOException.class).untilAsserted(() -> {
-                // A rate needs requests between two scrapes.
-                String table = "charted" + tables.incrementAndGet();
-                commitTwiceAndConflict(table);
-                catalog.loadTable(TableIdentifier.of(DEPOT, table));
-                catalog.dropTable(TableIdentifier.of(DEPOT, table), false);
-                for (String query : List.copyOf(unanswered)) {
-                    if (hasNumber(address, query)) {
-                        unanswered.remove(query);
-                    }
-                }
-                assertThat(unanswered).isEmpty();
-            });
+            await().atMost(Duration.ofMinutes(3))
+                    .pollInterval(Duration.ofSeconds(1))
+                    .ignoreException(IOException.class)
+                    .untilAsserted(() -> {
+                        // A rate needs requests between two scrapes.
+                        String table = "charted" + tables.incrementAndGet();
+                        commitTwiceAndConflict(table);
+                        catalog.loadTable(TableIdentifier.of(DEPOT, table));
+                        catalog.dropTable(TableIdentifier.of(DEPOT, table), false);
+                        for (String query : List.copyOf(unanswered)) {
+                            if (hasNumber(address, query)) {
+                                unanswered.remove(query);
+                            }
+                        }
+                        assertThat(unanswered).isEmpty();
+                    });
         } finally {
             prometheus.destroyForcibly().waitFor();
         }
@@ -341,8 +350,10 @@ class LookingInTest {
 
     /** With the variables that Grafana would fill in. */
     private boolean hasNumber(String prometheus, String query) throws IOException, InterruptedException {
-        String filled = query.replace("$job", "waybill").replace("$instance", ".*").replace("$__rate_interval", "1m");
-        URI uri = URI.create("http://" + prometheus + "/api/v1/query?query=" + URLEncoder.encode(filled, StandardCharsets.UTF_8));
+        String filled =
+                query.replace("$job", "waybill").replace("$instance", ".*").replace("$__rate_interval", "1m");
+        URI uri = URI.create(
+                "http://" + prometheus + "/api/v1/query?query=" + URLEncoder.encode(filled, StandardCharsets.UTF_8));
         HttpResponse<String> answer = http.send(HttpRequest.newBuilder(uri).build(), BodyHandlers.ofString());
         return answer.statusCode() == 200
                 && JsonUtil.mapper().readTree(answer.body()).findValues("value").stream()

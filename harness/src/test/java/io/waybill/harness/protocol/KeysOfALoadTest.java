@@ -14,12 +14,16 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URLDecoder;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.catalog.TableIdentifier;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -41,6 +45,41 @@ class KeysOfALoadTest {
     @AfterEach
     void stop() {
         sts.stop(0);
+    }
+
+    @Test
+    void everyNodeGivesOutTheSameKeys(@TempDir Path dir) throws IOException {
+        try (LocalCluster cluster = LocalCluster.in(dir)
+                        .brief()
+                        .config("auth.admin-secret", SECRET)
+                        .config("credentials.mode", "sts")
+                        .config(
+                                "credentials.sts-endpoint",
+                                "http://127.0.0.1:" + sts.getAddress().getPort())
+                        .start();
+                WaybillCatalog admin = open(WaybillCatalog.builder(), cluster)) {
+            admin.createNamespace(LIVE.namespace());
+            String token = cluster.admin().token();
+            AtomicInteger tables = new AtomicInteger();
+
+            // Nodes share once they have raised the format and seen each other.
+            Awaitility.await().atMost(Duration.ofMinutes(1)).untilAsserted(() -> {
+                TableIdentifier table = TableIdentifier.of(LIVE.namespace(), "t" + tables.incrementAndGet());
+                admin.createTable(table, Commit.SCHEMA);
+                assertThat(cluster.uris().stream()
+                                .map(node -> Rest.at(node)
+                                        .with("Authorization", "Bearer " + token)
+                                        .get("/v1/namespaces/%s/tables/%s/credentials"
+                                                .formatted(table.namespace(), table.name()))
+                                        .json()
+                                        .at("/config/s3.access-key-id")
+                                        .asText())
+                                .distinct())
+                        .singleElement()
+                        .asString()
+                        .startsWith("id");
+            });
+        }
     }
 
     @Test
@@ -101,9 +140,10 @@ class KeysOfALoadTest {
             String form = new String(call.getRequestBody().readAllBytes(), UTF_8);
             String reply = """
                     <AssumeRoleResponse><AssumeRoleResult><Credentials>
-                      <AccessKeyId>id</AccessKeyId><SecretAccessKey>secret</SecretAccessKey>
+                      <AccessKeyId>id%s</AccessKeyId><SecretAccessKey>secret</SecretAccessKey>
                       <SessionToken>%s</SessionToken><Expiration>%s</Expiration>
-                    </Credentials></AssumeRoleResult></AssumeRoleResponse>""".formatted(form.replace('&', ';'), Instant.now().plusSeconds(3600));
+                    </Credentials></AssumeRoleResult></AssumeRoleResponse>""".formatted(
+                    UUID.randomUUID(), form.replace('&', ';'), Instant.now().plusSeconds(3600));
             call.sendResponseHeaders(200, 0);
             call.getResponseBody().write(reply.getBytes(UTF_8));
         }

@@ -72,6 +72,7 @@ record NetworkMessenger(Engine engine, Leadership leadership, Network network, D
             case REPORT -> new Topics(Topic.REPORT, Topic.RELAYED_REPORT);
             case SLOW_COMMITS -> new Topics(Topic.SLOW_COMMITS, Topic.RELAYED_SLOW_COMMITS);
             case REQUEST -> new Topics(Topic.REQUEST, Topic.RELAYED_REQUEST);
+            case KEYS -> new Topics(Topic.KEYS, Topic.RELAYED_KEYS);
             case SPENDING -> new Topics(Topic.SPENDING, Topic.RELAYED_SPENDING);
             case LARGE_REQUEST -> new Topics(Topic.LARGE_REQUEST, Topic.RELAYED_LARGE_REQUEST);
         };

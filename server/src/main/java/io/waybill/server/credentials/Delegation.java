@@ -52,8 +52,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Adds access to storage to the replies that show a table, and serves the endpoints that renew it. It runs on the node
- * that received the request, after all else. So no secret passes through the ledger, the audit log, another node or a
- * cache of replies. The caller's grant is confirmed last, after every wait.
+ * that received the request, after all else. So no secret passes through the ledger, the audit log or a cache of
+ * replies. The caller's grant is confirmed last, after every wait.
  */
 public final class Delegation implements AutoCloseable {
     /** The request header by which a client asks for access. */

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param fields the JSON fields {@code config}, {@code storage-credentials} and perhaps {@code remote-signing-config}, and a closing brace
  * @param freshUntil until when it may be given out, or confirmed by a 304
  */
-record Handout(Segment fields, Instant freshUntil) {
+record Handout(Segment fields, Instant freshUntil) implements Slot.Perishable {
     /**
      * @param toEcho what a signer must repeat in each request, or nothing if the client has none
      * @param prefix what the locations begin with that the keys in {@code config} open, or null if it has none

@@ -1,12 +1,8 @@
 package io.waybill.server.credentials;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Strings;
-import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
-import com.google.common.util.concurrent.RateLimiter;
 import io.waybill.catalog.Principal;
 import io.waybill.catalog.Reply;
 import io.waybill.catalog.names.TableDirectories;
@@ -15,104 +11,74 @@ import io.waybill.ledger.UnavailableException;
 import io.waybill.protocol.Problem;
 import io.waybill.server.credentials.Permit.Action;
 import io.waybill.server.http.Call;
-import io.waybill.server.http.Threads;
+import io.waybill.server.http.Rejection;
 import io.waybill.storage.s3.Sts;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.memory.SharedCaches;
 import java.io.IOException;
 import java.time.Duration;
-import java.time.Instant;
 import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * Vends temporary keys from STS. They are cached by their whole {@link Permit}, so none reaches a second principal, and
- * live only in the memory of the node that got them. Keys are given out for the first half of their life, and those in
- * use are replaced in the background before that ends.
+ * Vends temporary keys from STS. None reaches a second principal, and they live only in nodes' memory: that of their
+ * {@linkplain KeyExchange home}, and of those that have asked for them. Keys are given out for the first half of their life,
+ * and those in use are replaced in the background before that ends.
  *
  * <p>S3 has one permission to create and to overwrite. So an appender's keys only read, and its writes are signed one by one.
  */
 public final class Vending extends Mechanism {
-    private static final Logger LOG = LoggerFactory.getLogger(Vending.class);
     private static final int MAX_WAITING = 1024;
     private static final int BYTES_PER_ENTRY = 3 << 10;
-    private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(1);
 
-    private final Supplier<Sts> sts;
-    private final AtomicBoolean hasClient = new AtomicBoolean();
+    /** Half of the longest lifetime, since warehouses with different ones share the caches. */
+    private static final Duration LONGEST_FRESH = Duration.ofHours(6);
+
+    /**
+     * Where a warehouse's keys come from.
+     *
+     * @param settings a hash of all that decides what its STS answers, which is the same on nodes that may share keys
+     */
+    public record Source(Supplier<Sts> sts, String settings, KeyExchange exchange) {}
+
+    private final Source source;
+    private final Mint mint;
     private final @Nullable Signing forAppenders;
     private final Terms terms;
     private final InstantSource clock;
     private final Semaphore waiting = new Semaphore(MAX_WAITING);
-    private final RateLimiter warnings = RateLimiter.create(1);
-    private final SharedCaches.Part<Permit, Slot> cache;
+    private final SharedCaches.Part<Permit, Slot<Handout>> cache;
 
-    /** One permit's keys, and its one call to STS at a time. The cache only bounds memory: freshness is judged here. */
-    private final class Slot {
-        private @Nullable Handout held;
-        private @Nullable CompletableFuture<Handout> latest;
-        private Instant nextCall = Instant.MIN;
-
-        synchronized CompletableFuture<Handout> get(Permit permit) {
-            Instant now = clock.instant();
-            if (latest == null || !now.isBefore(nextCall)) {
-                nextCall = Instant.MAX;
-                latest = CompletableFuture.supplyAsync(() -> attempt(permit), Threads.VIRTUAL)
-                        .whenComplete((handout, _) -> settle(handout));
-            }
-            return held != null && now.isBefore(held.freshUntil()) ? completedFuture(held) : latest;
-        }
-
-        /** A failure stands for a moment, so that clients' retries do not all reach an STS that is in trouble. */
-        private synchronized void settle(@Nullable Handout handout) {
-            Instant now = clock.instant();
-            if (handout == null) {
-                nextCall = now.plus(PAUSE_AFTER_FAILURE);
-            } else {
-                held = handout;
-                nextCall = now.plus(Duration.between(now, handout.freshUntil())
-                        .multipliedBy(2)
-                        .dividedBy(3));
-            }
-        }
-    }
-
-    /**
-     * @param sts is asked once, when the first keys are wanted, since a client is too large to make for every idle warehouse
-     * @param forAppenders null to give appenders keys that write
-     */
+    /** @param forAppenders null to give appenders keys that write */
     public Vending(
-            Supplier<Sts> sts, @Nullable Signing forAppenders, Terms terms, SharedCaches caches, InstantSource clock) {
-        this.sts = Suppliers.memoize(() -> {
-            Sts client = sts.get();
-            hasClient.set(true);
-            return client;
-        });
-        if (terms.warehouse().isFirst()) {
-            var _ = this.sts.get(); // So that a wrong setting stops the node's start.
-        }
+            Source source, @Nullable Signing forAppenders, Terms terms, SharedCaches caches, InstantSource clock) {
+        this.source = source;
+        this.mint = new Mint(source.sts(), terms, caches, clock);
         this.forAppenders = forAppenders;
         this.terms = terms;
         this.clock = clock;
-        this.cache = caches.of(
-                "keys",
+        this.cache = cache(caches, "handouts of keys", HeapShare.VENDED_CREDENTIALS.bytes() / 4 / BYTES_PER_ENTRY);
+        source.exchange().open(source.settings(), mint);
+    }
+
+    /** It only bounds memory, since a slot judges freshness. It keeps what is used often, so a crawl does not flush it. */
+    static <K, V> SharedCaches.Part<K, V> cache(SharedCaches caches, String name, long entries) {
+        return caches.of(
+                name,
                 () -> Caffeine.newBuilder()
-                        .maximumSize(HeapShare.VENDED_CREDENTIALS.bytes() / BYTES_PER_ENTRY)
-                        .expireAfterAccess(terms.lifetime())
+                        .maximumSize(entries)
+                        .expireAfterAccess(LONGEST_FRESH)
                         .executor(Runnable::run)
-                        .<Object, Slot>build()
+                        .<Object, V>build()
                         .asMap());
     }
 
@@ -128,7 +94,8 @@ public final class Vending extends Mechanism {
 
     @Override
     CompletableFuture<Handout> handOut(Permit permit) {
-        return cache.computeIfAbsent(permit, _ -> new Slot()).get(permit);
+        return cache.computeIfAbsent(permit, _ -> new Slot<>(clock))
+                .get(false, left -> obtain(permit, left.isPositive()));
     }
 
     /** Nobody else gets a signature, since that is the nodes' own and no role limits it. */
@@ -150,8 +117,8 @@ public final class Vending extends Mechanism {
     public void tryOut(String location) {
         TableDirectories nothing = new TableDirectories(List.of(location + "/_waybill/none"), List.of(), true);
         try {
-            var _ = mint(new Permit(
-                    Principal.named("trial"), Privilege.READ, TableIdentifier.of("none"), null, nothing, false));
+            var _ = mint.call(sessionOf(new Permit(
+                    Principal.named("trial"), Privilege.READ, TableIdentifier.of("none"), null, nothing, false)));
         } catch (IOException e) {
             throw new IllegalArgumentException(
                     "No keys can be vended with these settings. For a store without STS, set credentials.mode to signing or off. "
@@ -162,54 +129,64 @@ public final class Vending extends Mechanism {
 
     @Override
     public void close() {
-        if (hasClient.get()) {
-            sts.get().close();
-        }
+        source.exchange().close(source.settings(), mint);
+        mint.close();
     }
 
-    private Handout attempt(Permit permit) {
+    private Handout obtain(Permit permit, boolean isRenewal) {
+        Mint.Session session = sessionOf(permit);
         if (!waiting.tryAcquire()) {
             throw new UnavailableException("Too many requests are waiting for credentials from STS");
         }
         try {
-            return mint(permit);
-        } catch (Sts.PolicyTooLarge _) {
-            throw TableDirectories.withheld(
-                    "STS finds its policy too large beside the session tags of the nodes' identity."
-                            + " Turn those tags off, or give the table fewer or shorter directories");
-        } catch (IOException e) {
-            if (warnings.tryAcquire()) {
-                LOG.warn("No credentials can be vended. {}", e.getMessage());
-            }
-            throw new UnavailableException("STS gave no credentials for the table; the node's log says why");
+            return handoutOf(permit, source.exchange().keysFor(source.settings(), mint, session, isRenewal));
+        } catch (Mint.Lack lack) {
+            throw switch (lack.why) {
+                case POLICY_TOO_LARGE ->
+                    TableDirectories.withheld(
+                            "STS finds its policy too large beside the session tags of the nodes' identity."
+                                    + " Turn those tags off, or give the table fewer or shorter directories");
+                case THROTTLED ->
+                    new Rejection(Problem.OVERLOADED, "More tables need new credentials than STS gives a second");
+                case FAILED ->
+                    new UnavailableException("STS gave no credentials for the table; the node's log says why");
+            };
         } finally {
             waiting.release();
         }
     }
 
-    private Handout mint(Permit permit) throws IOException {
+    private @Nullable Signing signingFor(Permit permit) {
+        return permit.privilege() == Privilege.APPEND ? forAppenders : null;
+    }
+
+    private Mint.Session sessionOf(Permit permit) {
         Namespace namespace = permit.table().namespace();
         String role = terms.roles().of(namespace);
         List<String> kmsKeys = terms.usableKeys(namespace);
-        Signing signing = permit.privilege() == Privilege.APPEND ? forAppenders : null;
         String policy = SessionPolicy.of(
-                (signing == null ? permit : permit.readOnly()).inStorage(terms.buckets()),
+                (signingFor(permit) == null ? permit : permit.readOnly()).inStorage(terms.buckets()),
                 role == null ? "aws" : partitionOf(role),
                 kmsKeys);
-        Sts.Keys keys = sts.get().assumeRole(role, permit.principal().name(), policy, terms.lifetime());
+        return new Mint.Session(
+                role, permit.principal().name(), permit.principal().id(), policy);
+    }
+
+    private Handout handoutOf(Permit permit, Mint.Minted minted) {
+        Signing signing = signingFor(permit);
+        Sts.Keys keys = minted.keys();
         Map<String, String> config = new HashMap<>(referral(permit));
         config.putAll(signing == null ? permit.clientConfig() : signing.referral(permit));
         config.put("s3.access-key-id", keys.id());
         config.put("s3.secret-access-key", keys.secret());
         config.put("s3.session-token", keys.token());
         config.put("s3.session-token-expires-at-ms", Long.toString(keys.expiry().toEpochMilli()));
-        Instant now = clock.instant();
         return Handout.of(
                 config,
                 signing == null ? Map.of() : permit.identity(),
-                terms.kmsKeys().of(namespace),
+                terms.kmsKeys().of(permit.table().namespace()),
                 permit.where(Action.READ).stream().reduce(Strings::commonPrefix).orElseThrow(),
-                now.plus(Duration.between(now, keys.expiry()).dividedBy(2)));
+                minted.freshUntil());
     }
 
     /** Amazon's partitions, such as {@code aws-cn}, each name buckets in their own way. Other stores follow the first. */

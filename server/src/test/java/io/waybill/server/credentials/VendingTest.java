@@ -10,6 +10,8 @@ import io.waybill.catalog.Principal;
 import io.waybill.catalog.names.TableDirectories;
 import io.waybill.ledger.UnavailableException;
 import io.waybill.protocol.WarehouseId;
+import io.waybill.server.Switchboard;
+import io.waybill.server.http.Rejection;
 import io.waybill.server.http.Urls;
 import io.waybill.storage.s3.MappedBuckets;
 import io.waybill.storage.s3.Sts;
@@ -20,11 +22,16 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
@@ -41,6 +48,8 @@ class VendingTest {
 
     private final AtomicReference<Instant> now = new AtomicReference<>(Instant.parse("2030-01-01T00:00:00Z"));
     private final List<Map<String, String>> calls = new CopyOnWriteArrayList<>();
+    private final List<Vending> nodes = new ArrayList<>();
+    private final Switchboard network = new Switchboard();
     private volatile boolean refusing;
     private volatile String refusal = "";
     private HttpServer sts;
@@ -62,19 +71,26 @@ class VendingTest {
             }
         });
         sts.start();
+        vending = node(KeyExchange.alone(), "settings");
+    }
+
+    private Vending node(KeyExchange exchange, String settings) {
         String endpoint = "http://127.0.0.1:" + sts.getAddress().getPort();
-        vending = new Vending(
-                () -> new Sts(
-                        Map.of(
-                                "s3.endpoint",
-                                endpoint,
-                                "client.region",
-                                "us-east-1",
-                                "s3.access-key-id",
-                                "a",
-                                "s3.secret-access-key",
-                                "b"),
-                        endpoint),
+        Vending node = new Vending(
+                new Vending.Source(
+                        () -> new Sts(
+                                Map.of(
+                                        "s3.endpoint",
+                                        endpoint,
+                                        "client.region",
+                                        "us-east-1",
+                                        "s3.access-key-id",
+                                        "a",
+                                        "s3.secret-access-key",
+                                        "b"),
+                                endpoint),
+                        settings,
+                        exchange),
                 null,
                 new Terms(
                         WarehouseId.FIRST,
@@ -85,11 +101,13 @@ class VendingTest {
                         MappedBuckets.NONE),
                 new SharedCaches(),
                 now::get);
+        nodes.add(node);
+        return node;
     }
 
     @AfterEach
     void stop() {
-        vending.close();
+        nodes.forEach(Vending::close);
         sts.stop(0);
     }
 
@@ -160,6 +178,57 @@ class VendingTest {
                 .rootCause()
                 .isInstanceOf(Refusal.class)
                 .hasMessageContaining("session tags");
+    }
+
+    @Test
+    void nodesShareOneCallAndOneRenewalForEachPrincipalAndTable() {
+        List<Vending> cluster = cluster("same", "same", "same");
+
+        Set<String> first = keysOnEveryNode(cluster, 30);
+        assertThat(calls).hasSize(30);
+        pass(21);
+        await().atMost(Duration.ofMinutes(1)).until(() -> Collections.disjoint(first, keysOnEveryNode(cluster, 30)));
+        assertThat(calls).hasSize(60);
+
+        vending = cluster.getFirst();
+        assertThat(configOf(permit("bo", "t0"))).isNotEqualTo(configOf(permit("ana", "t0")));
+    }
+
+    @Test
+    void aNodeCallsStsItselfIfTheHomeIsDeadOrHasOtherSettings() {
+        List<Vending> cluster = cluster("same", "other", "same");
+        network.kill("n2");
+
+        assertThat(keysOnEveryNode(cluster.subList(0, 2), 30)).hasSize(60);
+    }
+
+    @Test
+    void aThrottledCallIsSpacedOutAndEndsInAnAnswerThatClientsRetry() {
+        refusal =
+                "<ErrorResponse><Error><Code>Throttling</Code><Message>Rate exceeded</Message></Error></ErrorResponse>";
+        refusing = true;
+
+        assertThatThrownBy(() -> keyOf("ana"))
+                .rootCause()
+                .isInstanceOfSatisfying(
+                        Rejection.class, it -> assertThat(it.reply().status()).isEqualTo(429));
+        assertThat(calls).as("no retries of the library's own").hasSize(3);
+    }
+
+    private List<Vending> cluster(String... settings) {
+        return IntStream.range(0, settings.length)
+                .mapToObj(n -> node(new KeyExchange("n" + n, network::nodes, network.connect("n" + n)), settings[n]))
+                .toList();
+    }
+
+    private Set<String> keysOnEveryNode(List<Vending> cluster, int tables) {
+        Set<String> keys = new HashSet<>();
+        for (Vending node : cluster) {
+            vending = node;
+            IntStream.range(0, tables)
+                    .forEach(n -> keys.add(configOf(permit("ana", "t" + n)).get("s3.access-key-id")));
+        }
+        return keys;
     }
 
     private void pass(int minutes) {

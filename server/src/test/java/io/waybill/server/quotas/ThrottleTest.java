@@ -13,19 +13,17 @@ import io.waybill.catalog.quotas.Quota;
 import io.waybill.catalog.quotas.QuotaMarks;
 import io.waybill.catalog.quotas.QuotaRows;
 import io.waybill.ledger.Ledger;
-import io.waybill.ledger.Messenger;
 import io.waybill.ledger.memory.MemoryLedger;
 import io.waybill.protocol.WarehouseId;
+import io.waybill.server.Switchboard;
 import io.waybill.server.http.Rejection;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.apache.iceberg.catalog.Namespace;
 import org.junit.jupiter.api.Test;
@@ -37,7 +35,7 @@ class ThrottleTest {
     private static final long MILLI = 1_000_000;
 
     private final Ledger ledger = new MemoryLedger(System::currentTimeMillis);
-    private final Map<String, Function<byte[], CompletableFuture<byte[]>>> listeners = new HashMap<>();
+    private final Switchboard network = new Switchboard();
     private final List<Throttle> nodes = new ArrayList<>();
     private final List<Request> served = new ArrayList<>();
     private long now;
@@ -125,19 +123,9 @@ class ThrottleTest {
     private void start(int size) {
         for (int n = 0; n < size; n++) {
             String id = "n" + n;
-            Messenger messenger = new Messenger() {
-                @Override
-                public void answer(Kind kind, Function<byte[], CompletableFuture<byte[]>> handler) {
-                    listeners.put(id, handler);
-                }
-
-                @Override
-                public CompletableFuture<byte[]> ask(String member, Kind kind, byte[] message) {
-                    return listeners.get(member).apply(message);
-                }
-            };
             nodes.add(new Throttle(
-                    new QuotaBook(ledger, messenger, () -> Sets.difference(listeners.keySet(), Set.of(id)), () -> now),
+                    new QuotaBook(
+                            ledger, network.connect(id), () -> Sets.difference(network.nodes(), Set.of(id)), () -> now),
                     principal -> principal.name().startsWith("member") ? List.of("group:team") : List.of(),
                     _ -> {},
                     nanos -> {

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.http.apache.ApacheHttpClient;
 import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.retries.DefaultRetryStrategy;
 import software.amazon.awssdk.services.sts.StsClient;
 import software.amazon.awssdk.services.sts.model.Credentials;
 import software.amazon.awssdk.services.sts.model.PackedPolicyTooLargeException;
@@ -36,6 +37,11 @@ public final class Sts implements AutoCloseable {
         private static final long serialVersionUID = 1;
     }
 
+    /** The account is over its rate of calls. */
+    public static final class Throttled extends IOException {
+        private static final long serialVersionUID = 1;
+    }
+
     /** @param endpoint null for Amazon's in the storage's region */
     public Sts(Map<String, String> storage, @Nullable String endpoint) {
         S3Settings settings = S3Settings.ofIdentity(storage);
@@ -44,7 +50,11 @@ public final class Sts implements AutoCloseable {
                 .region(Region.of(settings.region()))
                 .credentialsProvider(settings.credentials())
                 .httpClientBuilder(ApacheHttpClient.builder())
-                .overrideConfiguration(call -> call.apiCallTimeout(TIMEOUT))
+                .overrideConfiguration(call -> call.apiCallTimeout(TIMEOUT)
+                        .retryStrategy(DefaultRetryStrategy.standardStrategyBuilder()
+                                .useClientDefaults(false)
+                                .retryOnException(Sts::isPassing)
+                                .build()))
                 .build();
     }
 
@@ -66,7 +76,7 @@ public final class Sts implements AutoCloseable {
         } catch (PackedPolicyTooLargeException _) {
             throw new PolicyTooLarge();
         } catch (StsException e) {
-            throw new IOException("STS refused: " + e.getMessage());
+            throw e.isThrottlingException() ? new Throttled() : new IOException("STS refused: " + e.getMessage());
         } catch (SdkException e) {
             // A parser's message may quote the reply, which holds secrets.
             throw new IOException("STS gave no usable answer: "
@@ -78,6 +88,13 @@ public final class Sts implements AutoCloseable {
             throw new IOException("STS answered without credentials");
         }
         return new Keys(keys.accessKeyId(), keys.secretAccessKey(), keys.sessionToken(), keys.expiration());
+    }
+
+    /** A call that was throttled is left to the caller, since a retry at once would only use up more of the rate. */
+    private static boolean isPassing(Throwable failure) {
+        return failure instanceof StsException refusal
+                ? refusal.statusCode() >= 500 && !refusal.isThrottlingException()
+                : Throwables.getRootCause(failure) instanceof IOException;
     }
 
     @Override
