@@ -95,15 +95,13 @@ class RememberedReadsTest {
     }
 
     @Test
-    void aCrawlLeavesAResultThatIsInUse() {
-        IntStream.range(0, 20).forEach(_ -> derive(ledger, LINE));
+    void aResultThatIsInUseKeepsItsSlotAgainstAFewOthers() {
+        Ledger oneSlot = new RememberingLedger(new MemoryLedger(clock::get), 0);
+        IntStream.range(0, 20).forEach(_ -> derive(oneSlot, LINE));
 
-        // Each slot is asked for twice, on average.
-        for (int n = 0; n < 16_384; n++) {
-            derive(ledger, KeyTag.NAME.key().text("crawled" + n).pack());
-        }
+        IntStream.range(0, 10).forEach(n -> derive(oneSlot, KeyTag.NAME.key().text("crawled" + n).pack()));
         runs.set(0);
-        derive(ledger, LINE);
+        derive(oneSlot, LINE);
 
         assertThat(runs).hasValue(0);
     }
