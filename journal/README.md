@@ -86,6 +86,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [Orphans: only what was written while the table was managed](orphan-files.md)
 - [Deletion locks: two rows for a batch, and one for an area](deletion-locks-by-batch.md)
 - [Finishing with idle tables](idle-tables.md)
+- [Background work that follows what has changed](reminders.md)
 - [Ranking tables by their health](table-health.md)
 - [The compaction job](compaction-job.md)
 - [Upkeep without Spark](upkeep.md)
@@ -191,6 +192,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [Keeping each table ready on its owner](resident-record.md)
 - [Less code between a request and its proposal](less-code-for-a-commit.md)
 - [A commit in three rows](three-rows.md)
+- [Loads of a million idle tables](idle-loads.md)
 - [A request's way in and out](loads-on-the-loop.md)
 - [A mark for each round](a-mark-for-each-round.md)
 - [Where a commit's CPU goes](where-the-cpu-goes.md)
