@@ -767,7 +767,7 @@ paths:
       summary: The tables that need upkeep, worst first
       description: |
         It covers the tables that the caller may read, and includes every commit that was acknowledged before the call.
-        While over 2,000 tables are changing, a new finding may take half a minute.
+        While over 2,000 tables are changing, a new finding may take two minutes.
         A namespace that does not exist has no tables. Each call ranks anew, so a table may move between pages.
       parameters:
         - { name: namespace, in: query, description: 'Only tables in or below it. Levels are separated by `%1F`.', schema: { type: string } }

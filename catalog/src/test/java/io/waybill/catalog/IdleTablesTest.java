@@ -3,6 +3,7 @@ package io.waybill.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
+import io.waybill.catalog.keys.Transaction;
 import io.waybill.catalog.owner.Changed;
 import io.waybill.ledger.Command;
 import io.waybill.ledger.ForwardingLedger;
@@ -15,7 +16,9 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import org.apache.iceberg.catalog.TableIdentifier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -41,6 +44,18 @@ class IdleTablesTest {
         sweep(() -> {});
         assertThat(commands.size()).isZero();
         assertThat(catalog.writes).hasValue(writes);
+    }
+
+    @Test
+    void theChoresShareOneReadingOfALongList() {
+        Transaction many = new Transaction(catalog.ledger.rows());
+        IntStream.rangeClosed(1, 10_000).forEach(n -> new Changed(n, TableIdentifier.of("db", "t" + n)).record(many));
+        catalog.ledger.propose(many.command(null)).join();
+        AtomicInteger asked = new AtomicInteger();
+
+        catalog.owner.sweep(table -> table.name().equals("t1") && asked.incrementAndGet() < 0);
+
+        assertThat(asked).hasValue(1);
     }
 
     @Test

@@ -2,8 +2,7 @@ package io.waybill.protocol;
 
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.Collections;
-import java.util.Comparator;
+import java.util.NoSuchElementException;
 import java.util.function.ToIntFunction;
 import org.apache.iceberg.catalog.TableIdentifier;
 
@@ -39,10 +38,19 @@ public final class Ownership {
     public static String ownerOf(TableIdentifier table, Collection<String> nodeIds, ToIntFunction<String> weights) {
         long name = (long) Arrays.hashCode(table.namespace().levels()) << 32
                 ^ table.name().hashCode();
-        return Collections.max(
-                nodeIds,
-                Comparator.comparingDouble(
-                        node -> Math.log(draw(name, node)) / Math.max(weights.applyAsInt(node), NO_WEIGHT)));
+        String owner = null;
+        double best = 0;
+        for (String node : nodeIds) {
+            double score = Math.log(draw(name, node)) / Math.max(weights.applyAsInt(node), NO_WEIGHT);
+            if (owner == null || score > best) {
+                owner = node;
+                best = score;
+            }
+        }
+        if (owner == null) {
+            throw new NoSuchElementException("There is no node");
+        }
+        return owner;
     }
 
     /** Uniform between 0 and 1. */

@@ -56,15 +56,14 @@ public enum Reminders {
         this.tag = tag;
     }
 
-    /** The wanted tables that have changed, and those with a reminder for this time or an earlier one, in the order of their ids. */
-    public List<Due> due(Rows rows, long nowMillis, Predicate<TableIdentifier> wanted) {
+    /**
+     * Some changed tables, and the wanted ones with a reminder for this time or an earlier one, in the order of their ids.
+     *
+     * @param changed read before this call. The janitor replaces that row by reminders, so in this order no table is missed
+     */
+    public List<Due> due(List<Changed> changed, Rows rows, long nowMillis, Predicate<TableIdentifier> wanted) {
         Map<Changed, Due> tables = new LinkedHashMap<>();
-        // The janitor replaces the first kind of row by the second, so in this order no table is missed.
-        Changed.forEach(rows, table -> {
-            if (wanted.test(table.name())) {
-                tables.put(table, new Due(table, true, new ArrayList<>(0)));
-            }
-        });
+        changed.forEach(table -> tables.put(table, new Due(table, true, new ArrayList<>(0))));
         scan(
                 rows,
                 prefix(),
@@ -103,15 +102,13 @@ public enum Reminders {
         return rows.get(key(table, 0)) != null;
     }
 
-    /** Removes a table's reminders without a time, under the names that pass a test. */
-    public void remove(Transaction transaction, long tableId, Predicate<TableIdentifier> names) {
+    /** Removes a table's reminders without a time, under the names that pass a test. Returns whether there were any. */
+    public boolean remove(Transaction transaction, long tableId, Predicate<TableIdentifier> names) {
         Packer own = prefix().fixed(0).number(tableId);
-        scan(transaction.uncheckedRows(), own, own, (table, key) -> {
-            if (names.test(table.name())) {
-                transaction.delete(key);
-            }
-            return true;
-        });
+        List<byte[]> keys = new ArrayList<>();
+        scan(transaction.uncheckedRows(), own, own, (table, key) -> !names.test(table.name()) || keys.add(key));
+        keys.forEach(transaction::delete);
+        return !keys.isEmpty();
     }
 
     private void scan(Rows rows, Packer first, Packer last, BiPredicate<Changed, byte[]> visitor) {

@@ -16,7 +16,6 @@ import io.waybill.catalog.Operation;
 import io.waybill.catalog.Reply;
 import io.waybill.catalog.Request;
 import io.waybill.catalog.Waits;
-import io.waybill.catalog.keys.Transaction;
 import io.waybill.catalog.mirrors.Mirrors;
 import io.waybill.catalog.names.Dropped;
 import io.waybill.catalog.names.Inherited;
@@ -351,7 +350,7 @@ public final class TableReads {
         if (made != null && made.head().file() == null) {
             // Its history has outgrown its file. If this commit set a retention, that may make room.
             Optional.ofNullable(Changed.of(ledger.rows(), made.id()))
-                    .ifPresent(table -> new Expirer(ledger, pipeline).expire(table, new Transaction(ledger.rows())));
+                    .ifPresent(table -> new Expirer(ledger, pipeline).expire(table));
         }
         return pipeline.untilDecided(() -> asLeftBy(request, receipt, named, made, mayRead));
     }

@@ -102,7 +102,7 @@ public final class Collector {
     }
 
     /** The tables to visit: those that are due, the changed ones with the collector's rows and, every few minutes, those that have become managed. */
-    List<Reminders.Due> tables(Predicate<TableIdentifier> owns) {
+    List<Reminders.Due> tables(List<Changed> changed, Predicate<TableIdentifier> owns) {
         deadlines
                 .keySet()
                 .removeIf(table -> !owns.test(table.name()) || !table.hasItsName(new Transaction(ledger.rows())));
@@ -111,7 +111,7 @@ public final class Collector {
         if (enrols) {
             nextEnrolmentMillis = ledger.now() + LONGEST_PAUSE.toMillis();
         }
-        return Reminders.COLLECTION.due(ledger.rows(), ledger.now(), owns).stream()
+        return Reminders.COLLECTION.due(changed, ledger.rows(), ledger.now(), owns).stream()
                 .filter(due -> !resting.containsKey(due.table().tableId()))
                 .filter(due -> !due.keys().isEmpty()
                         || hasRows(due.table())

@@ -53,10 +53,9 @@ public final class Expirer {
 
     /**
      * Expires what is due, and returns the earliest time at which more may become so without a change.
-     *
-     * @param basis gets the name and the inherited settings as conditions, on which both the expiry and the answer rest
      */
-    public long expire(Changed changed, Transaction basis) {
+    public long expire(Changed changed) {
+        Transaction basis = new Transaction(ledger.rows());
         long tableId = changed.tableId();
         // A dropped table stays as it is, in case it is brought back or registered elsewhere.
         if (!changed.hasItsName(basis)) {

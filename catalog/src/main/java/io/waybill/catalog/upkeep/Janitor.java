@@ -9,6 +9,7 @@ import io.waybill.catalog.Settings;
 import io.waybill.catalog.keys.Transaction;
 import io.waybill.catalog.names.Dropped;
 import io.waybill.catalog.names.FormerName;
+import io.waybill.catalog.names.Inherited;
 import io.waybill.catalog.owner.Changed;
 import io.waybill.catalog.owner.Pipeline;
 import io.waybill.catalog.owner.Reminders;
@@ -27,6 +28,7 @@ import io.waybill.tables.files.Room;
 import io.waybill.tables.files.StorageException;
 import io.waybill.tables.files.Warehouse;
 import io.waybill.tables.state.Garbage;
+import io.waybill.tables.state.Head;
 import io.waybill.tables.state.MetadataJson;
 import io.waybill.tables.state.Superseded;
 import io.waybill.tables.state.TableState;
@@ -40,6 +42,7 @@ import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -69,6 +72,9 @@ public final class Janitor {
     private static final int MAX_GARBAGE_PER_SWEEP = 200_000;
     private static final int ROWS_PER_COMMAND = 64;
     private static final int TABLES_PER_COMMAND = 256;
+    private static final int LONG_LIST = 10_000;
+    private static final Duration LIFE_OF_A_LIST = Duration.ofMinutes(1);
+    private static final int ROUNDS_PER_JUDGEMENT = 4;
     /** The owner of this name, which is no table's, removes old deletion locks. */
     private static final TableIdentifier LOCKS = TableIdentifier.of("marks");
 
@@ -87,7 +93,12 @@ public final class Janitor {
     private final CollectionReport report;
     private final Room looks;
     private final ErasureReport erasures;
+    private final AtomicLong rounds = new AtomicLong();
+    private volatile Listed lastListed = new Listed(List.of(), false, 0);
     private volatile long nextGarbageMillis;
+
+    /** This node's part of the list of changed tables. */
+    private record Listed(List<Changed> own, boolean isLong, long atNanos) {}
 
     public Janitor(
             Ledger ledger,
@@ -151,7 +162,11 @@ public final class Janitor {
             case GARBAGE -> attempt(() -> collectGarbage(owns));
             case CHECKS -> checkTables(owns);
             case COLLECTION ->
-                drain(collector.tables(owns), LOOKS_AT_ONCE, owns, (due, finished) -> collect(due, owns, finished));
+                drain(
+                        collector.tables(lately(owns).own, owns),
+                        LOOKS_AT_ONCE,
+                        owns,
+                        (due, finished) -> collect(due, owns, finished));
         }
     }
 
@@ -160,7 +175,7 @@ public final class Janitor {
      * searches that requests wait for.
      */
     private void checkTables(Predicate<TableIdentifier> owns) {
-        drain(checks.unchecked(owns), SEARCHES_AT_ONCE, owns, checks::checkInBackground);
+        drain(checks.unchecked(lately(owns).own, owns), SEARCHES_AT_ONCE, owns, checks::checkInBackground);
     }
 
     private void collect(Reminders.Due due, Predicate<TableIdentifier> owns, Consumer<Command> finished) {
@@ -213,8 +228,37 @@ public final class Janitor {
         return some;
     }
 
+    private Listed list(Predicate<TableIdentifier> owns) {
+        List<Changed> own = new ArrayList<>();
+        int[] all = {0};
+        Changed.forEach(ledger.rows(), table -> {
+            all[0]++;
+            if (owns.test(table.name())) {
+                own.add(table);
+            }
+        });
+        Listed listed = new Listed(own, all[0] >= LONG_LIST, platform.nanoTime());
+        lastListed = listed;
+        return listed;
+    }
+
+    /** Every node must read all of the list to find its own tables, so the chores share one reading of a long one. */
+    private Listed lately(Predicate<TableIdentifier> owns) {
+        Listed last = lastListed;
+        return last.isLong && platform.nanoTime() - last.atNanos < LIFE_OF_A_LIST.toNanos() ? last : list(owns);
+    }
+
     private void tendTables(Predicate<TableIdentifier> owns) {
-        drain(Reminders.UPKEEP.due(ledger.rows(), ledger.now(), owns), TABLES_AT_ONCE, owns, this::tend);
+        Listed changed = list(owns);
+        long round = rounds.incrementAndGet();
+        // Most tables of a long list have had one commit, and are judged anyway when the janitor has finished with
+        // them.
+        Predicate<Changed> isJudged = table -> !changed.isLong || (table.tableId() + round) % ROUNDS_PER_JUDGEMENT == 0;
+        drain(
+                Reminders.UPKEEP.due(changed.own, ledger.rows(), ledger.now(), owns),
+                TABLES_AT_ONCE,
+                owns,
+                (due, finished) -> tend(due, isJudged.test(due.table()), finished));
 
         long longAgo =
                 ledger.now() - Dropped.RETENTION.toMillis() - Standstills.millisWithin(ledger, Dropped.RETENTION);
@@ -310,11 +354,11 @@ public final class Janitor {
     }
 
     /** @param finished gets the command that takes the table off the list of changed ones, or else whatever is to be noted of it */
-    private void tend(Reminders.Due due, Consumer<Command> finished) {
+    private void tend(Reminders.Due due, boolean isJudged, Consumer<Command> finished) {
         Changed changed = due.table();
         Transaction basis = new Transaction(ledger.rows());
-        boolean hasName = changed.hasItsName(basis);
-        // A rename makes no version, but asks for another look.
+        // Each condition costs every node a read. A rename makes no version, but rewrites the row of a change.
+        boolean hasName = changed.hasItsName(due.hasChanged() ? new Transaction(ledger.rows()) : basis);
         basis.require(due.hasChanged() ? changed.isStored() : new Condition.Absent(Changed.key(changed.tableId())));
         due.dismiss(basis);
         if (!hasName && !due.hasChanged()) {
@@ -328,7 +372,7 @@ public final class Janitor {
             // The other chores must hear of what was done to it, and the metrics of a table that the janitor fails on.
             if (!isDone && !due.hasChanged()) {
                 changed.record(basis);
-            } else if (!isDone && hasName) {
+            } else if (!isDone && hasName && isJudged) {
                 planner.noteHealth(changed, basis);
             }
             Command command = basis.command(null);
@@ -344,9 +388,13 @@ public final class Janitor {
         long tableId = changed.tableId();
         TableState seen = pipeline.committed(tableId);
         if (seen == null) {
-            return false; // Another job has erased it meanwhile.
+            // It has been erased meanwhile, or a promotion gave its create up.
+            basis.require(Head.NONE.isCurrent(tableId));
+            basis.delete(Changed.key(tableId));
+            return true;
         }
-        long nextExpiry = expirer.expire(changed, basis);
+        var _ = Inherited.fixed(basis, changed.name().namespace());
+        long nextExpiry = expirer.expire(changed);
         long next = Math.min(nextExpiry, pipeline.censuses().nextRenewalMillis(tableId, nextExpiry != Reminders.NEVER));
         TableState table = requireNonNullElse(pipeline.committed(tableId), seen);
         if (table.head().filedAtMillis() < ledger.now() - MAX_UNFILED.toMillis()) {

@@ -61,14 +61,18 @@ final class Planner {
         standingFor(table).forEach(kind -> kind.keep(transaction, table));
     }
 
-    /** For a table that the janitor has finished with. The transaction must require its version, name and settings. */
+    /** For a table that the janitor has finished with. The transaction must be stale after a commit, a rename or a change of its settings. */
     void handOver(Changed table, Transaction transaction) {
         Definition.Placement placement = Definition.placement(ledger.rows(), table.tableId());
         if (placement != null) {
-            var _ = transaction.get(UpkeepRow.key(table.tableId())); // An erasure makes no version.
+            byte[] upkeep = ledger.rows().get(UpkeepRow.key(table.tableId()));
             Set<Reminders> needed = remind(table, placement, transaction);
-            STANDING.forEach(kind -> kind.remove(
-                    transaction, table.tableId(), name -> !needed.contains(kind) || !name.equals(table.name())));
+            for (Reminders kind : STANDING) {
+                if (kind.remove(
+                        transaction, table.tableId(), name -> !needed.contains(kind) || !name.equals(table.name()))) {
+                    var _ = transaction.expect(UpkeepRow.key(table.tableId()), upkeep); // An erasure makes no version.
+                }
+            }
         }
     }
 

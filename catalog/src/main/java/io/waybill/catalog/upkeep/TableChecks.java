@@ -198,8 +198,8 @@ public final class TableChecks {
     }
 
     /** Those of this node's tables that may be unchecked. */
-    List<Reminders.Due> unchecked(Predicate<TableIdentifier> owns) {
-        return Reminders.CHECKS.due(ledger.rows(), ledger.now(), owns).stream()
+    List<Reminders.Due> unchecked(List<Changed> changed, Predicate<TableIdentifier> owns) {
+        return Reminders.CHECKS.due(changed, ledger.rows(), ledger.now(), owns).stream()
                 .filter(due -> !due.keys().isEmpty()
                         || !CheckRow.isChecked(ledger, due.table().tableId()))
                 .toList();

@@ -99,7 +99,9 @@ class RememberedReadsTest {
         Ledger oneSlot = new RememberingLedger(new MemoryLedger(clock::get), 0);
         IntStream.range(0, 20).forEach(_ -> derive(oneSlot, LINE));
 
-        IntStream.range(0, 10).forEach(n -> derive(oneSlot, KeyTag.NAME.key().text("crawled" + n).pack()));
+        IntStream.range(0, 10)
+                .forEach(n ->
+                        derive(oneSlot, KeyTag.NAME.key().text("crawled" + n).pack()));
         runs.set(0);
         derive(oneSlot, LINE);
 
