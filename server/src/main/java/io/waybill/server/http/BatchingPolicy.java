@@ -9,7 +9,10 @@ import java.time.Duration;
  */
 final class BatchingPolicy {
     /** Below this many requests a second too few messages would gather, and their callers would wait for nothing. */
-    private static final double BUSY_RATE = 1000;
+    private static final double BUSY_RATE = 300;
+
+    /** A node that has CPU to spare keeps all its carriers below this rate. */
+    private static final double RATE_FOR_FEW_CARRIERS = 1000;
 
     /** The queue at which the number of carriers holds still. It takes them about half a millisecond. */
     private static final double QUEUED_PER_CARRIER = 4;
@@ -51,7 +54,7 @@ final class BatchingPolicy {
     void noteRequests(Duration elapsed, long started, long onLoops, long queued) {
         rate += SMOOTHING * ((started + onLoops) * 1e9 / elapsed.toNanos() - rate);
         double wanted = carriers + CARRIERS_PER_SAMPLE * (queued / (QUEUED_PER_CARRIER * carriers) - 1);
-        carriers = isBusy() && started > 0 ? Math.clamp(wanted, fewestCarriers(), mostCarriers) : mostCarriers;
+        carriers = started > 0 ? Math.clamp(wanted, fewestCarriers(), mostCarriers) : mostCarriers;
     }
 
     /** @param load the share in use of the CPU that the node can have, or a negative number or NaN if that is not known */
@@ -67,12 +70,15 @@ final class BatchingPolicy {
 
     /** Whether the number of carriers follows their queue, which then needs frequent samples. */
     boolean variesCarriers() {
-        return isBusy() && mostCarriers > fewestCarriers();
+        return mostCarriers > fewestCarriers();
     }
 
     /** A second carrier spares requests the wait for a long one. A node that pauses has made them wait already. */
     private int fewestCarriers() {
-        return Math.min(pauseNanos < NOTABLE_PAUSE.toNanos() ? 2 : 1, mostCarriers);
+        if (pause().compareTo(NOTABLE_PAUSE) >= 0) {
+            return 1;
+        }
+        return rate >= RATE_FOR_FEW_CARRIERS ? Math.min(2, mostCarriers) : mostCarriers;
     }
 
     int carriers() {

@@ -21,7 +21,8 @@ class BatchingPolicyTest {
         "4000, 0.5, 30, 0",
         "4000, -1, 30, 0",
         "4000, NaN, 30, 0",
-        "500, 1, 30, 0"
+        "500, 1, 30, 4000",
+        "200, 1, 30, 0"
     })
     void onlyABusyNodeThatIsShortOfCpuPausesAndForAFractionOfARequestToStorage(
             int requestsPerSecond, double load, int storageMillis, long pauseMicros) {
