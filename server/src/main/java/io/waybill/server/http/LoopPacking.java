@@ -15,9 +15,9 @@ final class LoopPacking {
     static final Duration PERIOD = Duration.ofMillis(100);
 
     // Shares of a core. They lie apart, so that a steady load moves no connection.
-    private static final double JOINED_BELOW = 0.3;
-    private static final double ROOM_BELOW = 0.4;
-    private static final double SHEDS_ABOVE = 0.6;
+    private static final double JOINED_BELOW = 0.4;
+    private static final double ROOM_BELOW = 0.5;
+    private static final double SHEDS_ABOVE = 0.7;
 
     /** What a new connection counts for until the next sample, so that a crowd is spread at once. */
     private static final double LOAD_OF_ARRIVAL = 0.02;
@@ -30,8 +30,8 @@ final class LoopPacking {
 
     private static final int JOINED_IN_A_PERIOD = 4;
 
-    /** Fewer requests in a period cost too little to be worth a handshake. */
-    private static final int FEWEST_REQUESTS_TO_JOIN = 10;
+    /** A node with fewer requests in a period would save too little to be worth a handshake. */
+    private static final int FEWEST_REQUESTS_TO_JOIN = 30;
 
     private final LongSupplier clock;
     private volatile List<Loop> loops = List.of();
@@ -60,6 +60,14 @@ final class LoopPacking {
         return chosen;
     }
 
+    private boolean isBusy() {
+        int requests = 0;
+        for (Loop loop : loops) {
+            requests += loop.lastRequests;
+        }
+        return requests >= FEWEST_REQUESTS_TO_JOIN;
+    }
+
     /** One event loop, which alone calls these methods. */
     final class Loop {
         final int index;
@@ -67,6 +75,7 @@ final class LoopPacking {
         private final AtomicInteger arrivals = new AtomicInteger();
         private volatile double usage;
         private volatile long sampledAt = clock.getAsLong();
+        private volatile int lastRequests;
         private long cpuNanos;
         private int requests;
         private int toMove;
@@ -84,8 +93,9 @@ final class LoopPacking {
             this.cpuNanos = cpuNanos;
             sampledAt = now;
             arrivals.set(0);
-            toMove = movesDue();
+            lastRequests = requests;
             requests = 0;
+            toMove = movesDue();
         }
 
         /** Counts a request, and says whether its connection should end with it. */
@@ -104,7 +114,7 @@ final class LoopPacking {
                     return (int) Math.ceil(SHED_IN_A_PERIOD * connections.get());
                 }
                 if (other.index < index && other.load() + usage < JOINED_BELOW) {
-                    return requests < FEWEST_REQUESTS_TO_JOIN ? 0 : JOINED_IN_A_PERIOD;
+                    return isBusy() ? JOINED_IN_A_PERIOD : 0;
                 }
             }
             return 0;

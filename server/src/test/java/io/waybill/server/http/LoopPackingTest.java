@@ -26,7 +26,7 @@ class LoopPackingTest {
         assertThat(loads(1)).allMatch(share -> share > 0.1);
 
         run(0.25, 15);
-        assertThat(loads(1).getFirst()).isGreaterThan(0.85);
+        assertThat(loads(1).getFirst()).isEqualTo(1);
     }
 
     @Test
@@ -35,7 +35,7 @@ class LoopPackingTest {
         run(0.25, 15);
 
         run(2.5, 3);
-        assertThat(loads(2.5)).allMatch(load -> load <= 0.65);
+        assertThat(loads(2.5)).allMatch(load -> load <= 0.75);
     }
 
     @Test
