@@ -16,11 +16,11 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.iceberg.catalog.TableIdentifier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a strict writer from losing race after race. A writer that has lost one gets its tables to itself, from its
@@ -174,19 +174,27 @@ public final class Turns {
 
     /** A commit on a connection that has not loaded its tables, as each of DuckDB's is, counts as its host's. */
     private Pace.Arrival arrivalOf(List<TableIdentifier> tables, Writer sender) {
-        Writer writer = firstLoad(tables, sender).isPresent() ? sender : sender.onAnyConnection();
+        Long loaded = firstLoad(tables, sender);
+        Writer writer = loaded != null ? sender : sender.onAnyConnection();
+        if (loaded == null) {
+            loaded = firstLoad(tables, writer);
+        }
         Revalidations.Losses losses = revalidations.before(tables.getFirst(), writer);
         long now = platform.nanoTime();
-        Duration took = Duration.ofNanos(
-                now - (losses == null ? firstLoad(tables, writer).orElse(now) : losses.retryNanos()));
+        Duration took =
+                Duration.ofNanos(now - (losses == null ? requireNonNullElse(loaded, now) : losses.retryNanos()));
         return new Pace.Arrival(writer, tables.size() > 1, now, took, losses);
     }
 
-    private Optional<Long> firstLoad(List<TableIdentifier> tables, Writer writer) {
-        return tables.stream()
-                .map(table -> loadedAt.get(table, writer.client()))
-                .filter(Objects::nonNull)
-                .min(Comparator.naturalOrder());
+    private @Nullable Long firstLoad(List<TableIdentifier> tables, Writer writer) {
+        Long first = null;
+        for (TableIdentifier table : tables) {
+            Long at = loadedAt.get(table, writer.client());
+            if (at != null && (first == null || at < first)) {
+                first = at;
+            }
+        }
+        return first;
     }
 
     private void redeem(TableIdentifier table, Claims.Claim claim) {

@@ -14,7 +14,9 @@ public record Roster(List<Member> voters, List<Member> nonVoters) {
     }
 
     public List<Member> all() {
-        return Stream.concat(voters.stream(), nonVoters.stream()).toList();
+        return nonVoters.isEmpty()
+                ? voters
+                : Stream.concat(voters.stream(), nonVoters.stream()).toList();
     }
 
     public Optional<Member> find(String id) {

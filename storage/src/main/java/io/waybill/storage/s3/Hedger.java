@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -15,14 +16,15 @@ import org.jspecify.annotations.Nullable;
  * Sends a slow request a second time, when its {@link HedgePolicy} allows, and takes the first good answer. The loser is left
  * to finish, since ending it would cost its connection and might not stop it.
  *
- * <p>So a losing write can reach storage after its call has returned. Only a file that never has other bytes may be
- * written here, and a deletion must first {@linkplain #losersOf wait for the losers}, which would bring it back.
+ * <p>So a losing write can reach storage after its call has returned. Only a file that never has other bytes is
+ * written twice, and a deletion must first {@linkplain #losersOf wait for the losers}, which would bring it back.
  */
 final class Hedger {
     private static final CompletableFuture<Void> NO_LOSERS = CompletableFuture.completedFuture(null);
 
     private final Ticker clock;
     private final RetryBudget budget;
+    private final Predicate<S3Location> mayBeWrittenTwice;
 
     // Apart, because a write takes longer than a read, and S3 charges twelve times as much for it.
     private final HedgePolicy reads;
@@ -31,7 +33,9 @@ final class Hedger {
     /** By file, the end of the writes that were sent twice and of which a try is still under way. */
     private final Map<S3Location, CompletableFuture<Void>> racingWrites = new ConcurrentHashMap<>();
 
-    Hedger(Ticker clock, RetryBudget budget) {
+    /** @param mayBeWrittenTwice is asked only about the few writes that are slow */
+    Hedger(Ticker clock, RetryBudget budget, Predicate<S3Location> mayBeWrittenTwice) {
+        this.mayBeWrittenTwice = mayBeWrittenTwice;
         this.budget = budget;
         this.clock = clock;
         this.reads = new HedgePolicy(clock, 0.1);
@@ -78,7 +82,9 @@ final class Hedger {
         }
 
         private void hedge() {
-            if (policy.trySpend(request.length()) && budget.tryHedge()) {
+            if ((!request.hasBody() || mayBeWrittenTwice.test(request.file()))
+                    && policy.trySpend(request.length())
+                    && budget.tryHedge()) {
                 isOpen = true;
                 CompletableFuture<Response> second = send.get();
                 if (request.hasBody()) {

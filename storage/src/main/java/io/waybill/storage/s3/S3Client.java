@@ -38,7 +38,7 @@ final class S3Client implements AutoCloseable {
     final Signer signer;
     final Connections connections;
     final RetryBudget budget = new RetryBudget();
-    final Hedger hedger = new Hedger(Ticker.systemTicker(), budget);
+    final Hedger hedger = new Hedger(Ticker.systemTicker(), budget, this::mayBeWrittenTwice);
 
     // S3 limits the two apart.
     private final CongestionWindow reads = new CongestionWindow(Ticker.systemTicker());
@@ -81,10 +81,9 @@ final class S3Client implements AutoCloseable {
 
     CompletableFuture<Response> put(S3Location file, List<byte[]> body) {
         S3Request request = request(HttpMethod.PUT, file, Map.of(), settings.writeHeaders(), body);
-        Predicate<String> mayHedge = isWrittenOnce;
         return send(
                 wantsDigests ? request.withDigest() : request,
-                mayHedge != null && request.length() <= MAX_HEDGED_BYTES && mayHedge.test(file.toString()));
+                isWrittenOnce != null && request.length() <= MAX_HEDGED_BYTES);
     }
 
     void delete(S3Location file) throws IOException {
@@ -207,6 +206,11 @@ final class S3Client implements AutoCloseable {
             List<byte[]> body) {
         String bucket = settings.buckets().standInFor(file.bucket());
         return S3Request.of(method, endpoint, settings.pathStyle(), file, bucket, parameters, headers, body);
+    }
+
+    private boolean mayBeWrittenTwice(S3Location file) {
+        Predicate<String> test = isWrittenOnce;
+        return test != null && test.test(file.toString());
     }
 
     private CompletableFuture<Response> send(S3Request request, boolean mayHedge) {

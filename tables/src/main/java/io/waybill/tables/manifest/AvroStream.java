@@ -99,14 +99,13 @@ final class AvroStream {
                 @Override
                 public void close() {}
             };
-            try (CheckedInputStream records =
-                    new CheckedInputStream(decompress(codec, stored, Math.clamp(length, 1, 8192)), new CRC32())) {
-                if (!reader.read(count, length, records)) {
+            try (InputStream records = decompress(codec, stored, Math.clamp(length, 1, 8192))) {
+                CRC32 crc = codec.equals(DataFileConstants.SNAPPY_CODEC) ? new CRC32() : null;
+                if (!reader.read(count, length, crc == null ? records : new CheckedInputStream(records, crc))) {
                     return false;
                 }
-                if (codec.equals(DataFileConstants.SNAPPY_CODEC)) {
-                    byte[] checksum =
-                            Ints.toByteArray((int) records.getChecksum().getValue());
+                if (crc != null) {
+                    byte[] checksum = Ints.toByteArray((int) crc.getValue());
                     checkArgument(
                             Arrays.equals(stored.readNBytes(checksum.length + 1), checksum),
                             "a block's checksum is wrong");
