@@ -36,14 +36,15 @@ final class LoopChooser extends ChannelInboundHandlerAdapter {
     @Override
     public void channelRead(ChannelHandlerContext port, Object accepted) {
         Channel socket = (Channel) accepted;
-        List<EventExecutor> serving = new ArrayList<>();
-        server.childGroup().forEach(serving::add);
-        if (serving.isEmpty()) {
+        // The port opens with the first loop, and the others join it.
+        for (EventExecutor loop : server.childGroup()) {
+            if (!loops.contains(loop)) {
+                watch((EventLoop) loop, port.channel());
+            }
+        }
+        if (loops.isEmpty()) {
             socket.unsafe().closeForcibly();
             return;
-        }
-        for (EventExecutor loop : serving.subList(Math.min(loops.size(), serving.size()), serving.size())) {
-            watch((EventLoop) loop, port.channel());
         }
         LoopPacking.Loop chosen = packing.choose();
         socket.attr(LOOP).set(chosen);

@@ -11,6 +11,7 @@ import io.waybill.catalog.Reply;
 import io.waybill.server.security.OpenGate;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,7 +24,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+@Timeout(value = 40, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class LoopChooserTest {
     private static final int LOOPS = 3;
 
@@ -38,7 +39,7 @@ class LoopChooserTest {
     private int port;
 
     @BeforeEach
-    void listen() {
+    void listen() throws IOException {
         Route route = Route.instant("GET /note", Route.Access.ANYONE, call -> {
             servers.add(Thread.currentThread());
             if (call.query().containsKey("hold")) {
@@ -46,8 +47,12 @@ class LoopChooserTest {
             }
             return Reply.noContent();
         });
-        port = new Listener("a", List.of(route), new OpenGate(List.of()), limits)
-                .listen(vertx, new HttpServerOptions().setHost("127.0.0.1").setPort(0));
+        // With the port 0, each loop would get a port of its own.
+        try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            port = free.getLocalPort();
+        }
+        new Listener("a", List.of(route), new OpenGate(List.of()), limits)
+                .listen(vertx, new HttpServerOptions().setHost("127.0.0.1").setPort(port));
     }
 
     @AfterEach
@@ -91,6 +96,6 @@ class LoopChooserTest {
     private void send(String query) throws IOException {
         Socket socket = new Socket(InetAddress.getLoopbackAddress(), port);
         sockets.add(socket);
-        socket.getOutputStream().write(("GET /note" + query + " HTTP/1.1\r\nHost: a\r\n\r\n").getBytes(UTF_8));
+        socket.getOutputStream().write(("GET /note" + query + " HTTP/1.1\r\nHost: 127.0.0.1\r\n\r\n").getBytes(UTF_8));
     }
 }

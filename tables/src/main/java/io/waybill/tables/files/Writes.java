@@ -64,6 +64,7 @@ public final class Writes {
         return write.whenComplete((_, _) -> writing.remove(location));
     }
 
+    @SuppressWarnings("FutureReturnValueIgnored") // The inner future is composed at once.
     private CompletableFuture<Void> produceAndStore(String location, Supplier<Content> producer) {
         return parallel.supply(() -> {
                     Content content = producer.get();
