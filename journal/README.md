@@ -188,6 +188,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [A full node keeps what it can carry](weights-by-capacity.md)
 - [Where the time goes](where-the-time-goes.md)
 - [Half the CPU for a commit](half-the-cpu.md)
+- [Fewer threads awake](few-loops.md)
 - [What a commit costs in the catalog](commit-cost.md)
 - [Keeping each table ready on its owner](resident-record.md)
 - [Less code between a request and its proposal](less-code-for-a-commit.md)

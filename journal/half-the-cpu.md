@@ -4,7 +4,7 @@
 
 A commit of the peak's mix, with its loads, was to take half of the nodes' CPU that it takes in 0.5.0 (`f051ea10`). One 32-core machine was also to carry the whole peak with slow blobs, and its generator, through a kill with nobody giving up.
 
-**Both are missed.** A commit takes **0.74** of the CPU, 3.43 ms against 4.65. The whole peak has only one valid pair of runs. In it the new build landed 3,855 commits a second against 3,268, and 230 operations of the unaided Iceberg clients gave up.
+**Both are missed.** A commit takes **0.74** of the CPU, 3.43 ms against 4.65. ([Later changes](few-loops.md) made that 0.66.) The whole peak has only one valid pair of runs. In it the new build landed 3,855 commits a second against 3,268, and 230 operations of the unaided Iceberg clients gave up.
 
 | For a commit | Aim | Now |
 | --- | --- | --- |
