@@ -113,8 +113,6 @@ Each page records one decision: the problem, the options with their numbers, and
 - [The accept queue, and each table's work](accept-queue.md)
 - [One scheduler](scheduler.md)
 - [Quotas](quotas.md)
-- [Vended keys for a million tables](vended-keys-at-scale.md)
-- [Setting up three million tables](large-catalog-set-up.md)
 - [Keeping requests within the heap](memory.md)
 - [Large requests and uneven traffic](large-requests.md)
 - [Virtual threads that deadlock while loading classes](class-loading-deadlock.md)
@@ -139,6 +137,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [What an appender can harm](what-an-appender-can-harm.md)
 - [Remote signing](remote-signing.md)
 - [Certificates reload after a handshake with themselves](certificate-reload.md)
+- [Vended keys for a million tables](vended-keys-at-scale.md)
 
 ## Clients
 
@@ -200,6 +199,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [What the fixes for wrong answers cost](cost-of-the-fixes.md)
 - [Fewer bytes for a commit](fewer-bytes.md)
 - [What TLS costs](tls-cost.md)
+- [Setting up three million tables](large-catalog-set-up.md)
 
 ## Testing
 
