@@ -1,7 +1,6 @@
 package io.waybill.harness.bench.setup;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.waybill.harness.bench.workload.Blobs;
 import io.waybill.harness.bench.workload.Layout;
@@ -58,7 +57,7 @@ final class FirstSnapshot {
         this.format = blank.formatVersion();
         this.snapshot = append.apply();
         String list = snapshot.manifestListLocation();
-        this.listed = Iterables.getOnlyElement(ManifestListReader.read(list, Blobs.read(memory, list)));
+        this.listed = ManifestListReader.read(list, Blobs.read(memory, list)).getFirst();
         this.manifest = Blobs.read(memory, listed.path());
         // All such FileIOs keep their files in one static map.
         List.of(list, listed.path()).forEach(memory::deleteFile);
