@@ -302,10 +302,10 @@ class MirrorsTest {
         catalog.send(Operation.UPDATE_NAMESPACE, "", "{\"updates\": {\"%s\": \"true\"}}".formatted(Overlaps.ALLOWED));
         String own = catalog.create("own", Map.of(Managed.PROPERTY, "true", Orphans.AGE, "604800000"))
                 .location();
-        original.updateProperties().set("write.data.path", own + "/data/theirs").commit();
+        original.updateProperties().set("write.data.path", own + "/data/part=1").commit();
         assertThat(mirror("t", ORIGINAL).status()).isEqualTo(200);
         sweepAfter(Duration.ZERO);
-        String theirs = write(own + "/data/theirs/f.parquet");
+        String theirs = write(own + "/data/part=1/f.parquet");
         String orphan = write(own + "/data/f.parquet");
 
         sweepAfter(Duration.ofDays(8));

@@ -164,8 +164,8 @@ public final class TableWrites {
 
     /** Becomes a standard transaction, which is held to all that those are. */
     public Decision publish(Request request, JsonNode body, Ticket ticket) {
-        List<Publication> parts = Publication.allIn(body);
-        List<TableIdentifier> names = parts.stream().map(Publication::name).toList();
+        List<FastForward> parts = FastForward.allIn(body);
+        List<TableIdentifier> names = parts.stream().map(FastForward::name).toList();
         requireTransaction(names);
         Parallel.await(ledger.sync());
         checks.beforeCommit(names);

@@ -25,16 +25,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param audited the snapshot that the branch must be at, if the caller says
  */
-record Publication(
+record FastForward(
         TableIdentifier name, String branch, @Nullable Long audited) {
-    static List<Publication> allIn(JsonNode body) {
+    static List<FastForward> allIn(JsonNode body) {
         return Refusal.ifInvalid(() -> {
             TableWrites.requireOnly(body, "branch", "table-changes");
             String branch = JsonUtil.getString("branch", body);
             checkArgument(!branch.equals(MAIN_BRANCH), "Name the branch that is to be published to main");
             return JsonUtil.getObjectList("table-changes", body, table -> {
                 TableWrites.requireOnly(table, "identifier", "snapshot-id");
-                return new Publication(
+                return new FastForward(
                         TableIdentifierParser.fromJson(JsonUtil.get("identifier", table)),
                         branch,
                         JsonUtil.getLongOrNull("snapshot-id", table));
