@@ -162,6 +162,8 @@ Each page records one decision: the problem, the options with their numbers, and
 
 ## Operating a cluster
 
+- [Moving in without a freeze](moving-in.md)
+- [Publishing several tables](publishing.md)
 - [Rolling upgrades from one release back](one-release-back.md)
 - [One StatefulSet, whose readiness outlasts an election](deployment.md)
 - [The launcher and local clusters](local-cluster.md)
