@@ -1,5 +1,6 @@
 package io.waybill.server.sources;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.base.Suppliers;
@@ -99,7 +100,7 @@ final class OpenSource implements Source, Closeable {
         CompletableFuture<T> answer = CompletableFuture.supplyAsync(() -> work.apply(catalog.get()), Threads.VIRTUAL)
                 .whenComplete((_, _) -> calls.release());
         try {
-            return Uninterruptibles.getUninterruptibly(answer, Duration.ofNanos(deadline - System.nanoTime()));
+            return requireNonNull(Uninterruptibles.getUninterruptibly(answer, Duration.ofNanos(deadline - System.nanoTime())));
         } catch (ExecutionException e) {
             // Without its cause, which may quote a secret.
             throw new UnavailableException(
