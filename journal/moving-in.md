@@ -53,7 +53,7 @@ A testing model that followed the runbook found all of these. The first was also
 | `cut-over`, with a node killed after a minute | 32 | 47 tables a second. It was stopped at 24,118, with none failed | |
 | `cut-over` of 4,822 more | 128 | 89 s, at a load of 320 | 226 s |
 | `cut-over status` | 64 | 28 s | 26 s |
-PLAIN
+| A plain `import`, into a new cluster, at a load of 80 to 300 | 64 | 246 s | |
 
 One cut-over took 0.6 to 0.7 s: 0.2 to 0.35 for the register's reads, which follow one another, and 0.2 for the archive to have it before the source's table is dropped.
 That is about how long a small table takes no commits. More at once should scale until the cores are full, and that was not shown on this machine. The command sends all to one node, and spreading them is the next step.
