@@ -1,6 +1,5 @@
 package io.waybill.engines;
 
-import java.util.HashMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
@@ -15,6 +14,7 @@ import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
@@ -106,13 +106,22 @@ final class Engine implements AutoCloseable {
         return spark(site, Client.WAYBILL, catalogs, List.of(jars));
     }
 
-    private static Engine spark(Site site, Client client, Map<String, String> catalogs, List<String> jars) throws IOException {
+    private static Engine spark(Site site, Client client, Map<String, String> catalogs, List<String> jars)
+            throws IOException {
         List<String> settings = new ArrayList<>();
         catalogs.forEach((key, value) -> settings.add("-Dspark.sql.catalog." + key + "=" + value));
         parse(site.snippet("spark", client)).forEach((key, value) -> settings.add("-D" + key + "=" + value));
         // Lifts the guard against removing orphans that are less than a day old.
         settings.add("-Dspark.testing=true");
-        return new Engine("spark", javaCommand("spark", "io.waybill.engines.spark.SparkShell", client, settings, jars.toArray(String[]::new))).after("USE waybill");
+        return new Engine(
+                        "spark",
+                        javaCommand(
+                                "spark",
+                                "io.waybill.engines.spark.SparkShell",
+                                client,
+                                settings,
+                                jars.toArray(String[]::new)))
+                .after("USE waybill");
     }
 
     static Engine flink(Site site, Client client) throws IOException {

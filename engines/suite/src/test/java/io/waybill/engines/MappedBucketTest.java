@@ -26,7 +26,8 @@ class MappedBucketTest {
             spark.run("INSERT OVERWRITE db.t SELECT 10 * id FROM db.t");
             spark.run("CALL system.expire_snapshots('db.t', TIMESTAMP '2100-01-01')");
 
-            assertThat(spark.value("SELECT DISTINCT substr(_file, 1, 13) FROM db.t")).isEqualTo("s3://lost/wh/");
+            assertThat(spark.value("SELECT DISTINCT substr(_file, 1, 13) FROM db.t"))
+                    .isEqualTo("s3://lost/wh/");
             assertThat(python.value("print(sum(table.refresh().scan().to_arrow()['id'].to_pylist()))"))
                     .isEqualTo("60");
         }

@@ -1,21 +1,19 @@
 package io.waybill.engines;
 
-import io.waybill.harness.operations.Operator.Result;
-import io.waybill.harness.operations.Operator;
-import com.google.common.collect.ObjectArrays;
-import static org.awaitility.Awaitility.await;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.ObjectArrays;
 import io.waybill.cli.LocalCluster;
 import io.waybill.cli.Main;
 import io.waybill.cli.NodeClient;
+import io.waybill.harness.operations.Operator;
+import io.waybill.harness.operations.Operator.Result;
 import java.io.File;
 import java.io.IOException;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -57,8 +55,13 @@ class MovingInTest {
                 .redirectError(Checkout.workDirectory("hive-log").resolve("log").toFile())
                 .start();
         STARTED.add(() -> Engine.kill(metastore));
-        site = STARTED.add(KeylessSite.start("sts", Map.of("secrets.keys", UUID.randomUUID().toString()), "-cp", classPath));
-        var oldPlan = LocalCluster.in(Checkout.workDirectory("old")).brief().nodes(1).jvmOptions("-Xmx512m").config("warehouse", OLD_FOLDERS + "rest");
+        site = STARTED.add(KeylessSite.start(
+                "sts", Map.of("secrets.keys", UUID.randomUUID().toString()), "-cp", classPath));
+        var oldPlan = LocalCluster.in(Checkout.workDirectory("old"))
+                .brief()
+                .nodes(1)
+                .jvmOptions("-Xmx512m")
+                .config("warehouse", OLD_FOLDERS + "rest");
         site.minio().clientProperties().forEach((key, value) -> oldPlan.config("storage." + key, value));
         String rest = STARTED.add(oldPlan.start()).uris().getFirst().toString();
         String jdbc = "jdbc:sqlite:" + Checkout.workDirectory("jdbc").resolve("catalog.db") + "?busy_timeout=30000";
@@ -68,10 +71,12 @@ class MovingInTest {
         SOURCES.put("hive", List.of(hive));
 
         String credential = site.team("team");
-        site.admin().post("/v1/admin/grants", Map.of("principal", "team", "level", "admin", "namespace", List.of("team")));
+        site.admin()
+                .post("/v1/admin/grants", Map.of("principal", "team", "level", "admin", "namespace", List.of("team")));
         Map<String, String> settings = new HashMap<>(Map.of("waybill.credential", credential));
         Map.of("rest", rest, "jdbc", jdbc, "hive", hive).forEach((type, uri) -> {
-            settings.putAll(Map.of(type, "org.apache.iceberg.spark.SparkCatalog", type + ".type", type, type + ".uri", uri));
+            settings.putAll(
+                    Map.of(type, "org.apache.iceberg.spark.SparkCatalog", type + ".type", type, type + ".uri", uri));
             settings.put(type + ".io-impl", "org.apache.iceberg.aws.s3.S3FileIO");
             settings.put(type + ".warehouse", OLD_FOLDERS + type);
             site.minio().clientProperties().forEach((key, value) -> settings.put(type + "." + key, value));
@@ -99,9 +104,12 @@ class MovingInTest {
     void aTableIsCutOverUnderARunningWriterAndLosesNoRow(String source) throws Exception {
         String table = mirror(source, "busy");
         String original = source + ".busy.orders";
-        assertThatThrownBy(() -> spark.run("INSERT INTO stock." + table + " VALUES (0)")).hasMessageContaining("Access Denied");
-        assertThatThrownBy(() -> spark.run("ALTER TABLE " + table + " ADD COLUMN price INT")).hasMessageContaining("cut-over");
-        assertThatThrownBy(() -> spark.run("CALL stock.system.remove_orphan_files('" + table + "')")).hasMessageContaining("GC is disabled");
+        assertThatThrownBy(() -> spark.run("INSERT INTO stock." + table + " VALUES (0)"))
+                .hasMessageContaining("Access Denied");
+        assertThatThrownBy(() -> spark.run("ALTER TABLE " + table + " ADD COLUMN price INT"))
+                .hasMessageContaining("cut-over");
+        assertThatThrownBy(() -> spark.run("CALL stock.system.remove_orphan_files('" + table + "')"))
+                .hasMessageContaining("GC is disabled");
 
         AtomicLong rows = new AtomicLong(3);
         CompletableFuture<Void> writer = CompletableFuture.runAsync(() -> {
@@ -120,10 +128,12 @@ class MovingInTest {
         assertThat(spark.run("SHOW TABLES IN " + source + ".busy")).containsExactly("busy|parcels|false");
         spark.run("CREATE TABLE " + source + ".busy.late (id INT)");
         if (source.equals("rest")) {
-            assertThat(waybill("import", SOURCES.get(source).getFirst(), "--namespace=busy", "--into=team.rest_busy").err())
+            assertThat(waybill("import", SOURCES.get(source).getFirst(), "--namespace=busy", "--into=team.rest_busy")
+                            .err())
                     .contains("busy.late: Its namespace is moving in", "busy.parcels: Waybill mirrors it");
         }
-        assertThat(succeed("cut-over", "status", "--namespace=team." + source + "_busy")).contains("1 closed, 1 mirrored");
+        assertThat(succeed("cut-over", "status", "--namespace=team." + source + "_busy"))
+                .contains("1 closed, 1 mirrored");
         assertThat(succeed("cut-over", "forget", table)).contains("1 forgotten");
         assertNoNodeHasThePassword();
     }
@@ -131,9 +141,11 @@ class MovingInTest {
     @Test
     void hiveNeedsTheOperatorsWordAndALaterCommitThereIsReported() throws Exception {
         String table = mirror("hive", "open");
-        assertThat(waybill("cut-over", table)).matches(it -> it.status() == 1 && it.err().contains("--source-stopped"));
+        assertThat(waybill("cut-over", table))
+                .matches(it -> it.status() == 1 && it.err().contains("--source-stopped"));
 
-        assertThat(succeed("cut-over", "--namespace=team.hive_open", "--source-stopped")).contains("2 cut over");
+        assertThat(succeed("cut-over", "--namespace=team.hive_open", "--source-stopped"))
+                .contains("2 cut over");
         assertThat(succeed("cut-over", "status", table)).contains("1 left-open");
         spark.run("INSERT INTO hive.open.orders VALUES (4)");
 
@@ -171,19 +183,26 @@ class MovingInTest {
         Map<String, ?> original = Map.of("namespace", List.of("busy"), "name", "orders");
 
         Map.of(
-                        "/v1/sources", Map.of("name", "old", "properties", Map.of("uri", SOURCES.get("rest").getFirst())),
+                        "/v1/sources",
+                                Map.of(
+                                        "name",
+                                        "old",
+                                        "properties",
+                                        Map.of("uri", SOURCES.get("rest").getFirst())),
                         "/v1/namespaces/lesser/mirrors", Map.of("name", "t", "source", "1", "original", original),
                         "/v1/namespaces/lesser/tables/t/cut-over", Map.<String, Object>of(),
                         "/v1/namespaces/lesser/tables/t/source/check", Map.<String, Object>of(),
                         "/v1/metadata-file", Map.of("metadata-location", OLD_FOLDERS + "x.metadata.json"))
-                .forEach((path, body) -> assertThatThrownBy(() -> lesser.post(path, body)).hasMessageContaining("admin"));
+                .forEach((path, body) ->
+                        assertThatThrownBy(() -> lesser.post(path, body)).hasMessageContaining("admin"));
     }
 
     /** Returns the name in Waybill of a table with the ids 1 to 3, of which the last came after it was mirrored. */
     private static String mirror(String source, String namespace) throws Exception {
         createIn(source, namespace);
         String into = "team." + source + "_" + namespace;
-        assertThat(importFrom(source, "--namespace=" + namespace, "--into=" + into, "--follow")).contains("2 mirrored");
+        assertThat(importFrom(source, "--namespace=" + namespace, "--into=" + into, "--follow"))
+                .contains("2 mirrored");
         assertRows(into + ".orders", 2);
         spark.run("INSERT INTO %s.%s.orders VALUES (3)".formatted(source, namespace));
         assertRows(into + ".orders", 3);
@@ -201,14 +220,18 @@ class MovingInTest {
         assertThat(List.of(
                         spark.value("SELECT count(*), sum(id) FROM waybill." + table),
                         spark.value("SELECT count(*), sum(id) FROM stock." + table),
-                        python.value("ids = catalog.load_table('%s').scan().to_arrow()['id'].to_pylist(); print(len(ids), sum(ids), sep='|')".formatted(table))))
+                        python.value(
+                                "ids = catalog.load_table('%s').scan().to_arrow()['id'].to_pylist(); print(len(ids), sum(ids), sep='|')"
+                                        .formatted(table))))
                 .containsOnly(expected);
     }
 
     private static void assertNoNodeHasThePassword() throws IOException {
         try (Stream<Path> files = Files.walk(site.cluster().dir())) {
             for (Path file : files.filter(Files::isRegularFile).toList()) {
-                assertThat(Files.readString(file, ISO_8859_1).contains(PASSWORD)).as(file.toString()).isFalse();
+                assertThat(Files.readString(file, ISO_8859_1).contains(PASSWORD))
+                        .as(file.toString())
+                        .isFalse();
             }
         }
     }
@@ -216,7 +239,12 @@ class MovingInTest {
     /** In a process of its own, which has the sources' clients and no keys to storage. */
     private static String importFrom(String source, String... options) throws Exception {
         List<String> command = new ArrayList<>(List.of(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(), "-XX:TieredStopAtLevel=1", "-cp", classPath, Main.class.getName(), "import"));
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-XX:TieredStopAtLevel=1",
+                "-cp",
+                classPath,
+                Main.class.getName(),
+                "import"));
         command.addAll(SOURCES.get(source));
         command.addAll(List.of(asAdmin(options)));
         ProcessBuilder builder = Engine.processIn(Checkout.file("."), command).redirectErrorStream(true);
@@ -238,7 +266,9 @@ class MovingInTest {
     }
 
     private static String[] asAdmin(String... words) {
-        Stream<String> login = Stream.of("--uri=" + site.cluster().uris().getFirst(), "--token=" + site.admin().token());
+        Stream<String> login = Stream.of(
+                "--uri=" + site.cluster().uris().getFirst(),
+                "--token=" + site.admin().token());
         return Stream.concat(Stream.of(words), login).toArray(String[]::new);
     }
 }

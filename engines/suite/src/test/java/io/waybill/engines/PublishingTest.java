@@ -13,16 +13,22 @@ import org.junit.jupiter.api.Test;
 
 /** The manual's recipe for publishing, in Spark. */
 class PublishingTest {
-    private static final String COUNTS = "SELECT (SELECT count(*) FROM lake.sales.orders), (SELECT count(*) FROM lake.sales.payments)";
+    private static final String COUNTS =
+            "SELECT (SELECT count(*) FROM lake.sales.orders), (SELECT count(*) FROM lake.sales.payments)";
 
     @Test
     void sparkWritesAuditsAndPublishesTwoTables() throws IOException {
         Site site = Site.shared(Site.Backend.BLOB_SERVICE);
-        Map<String, String> catalog = Map.of("lake", "io.waybill.client.spark.WaybillSparkCatalog", "lake.uri", site.stockUri().toString());
+        Map<String, String> catalog = Map.of(
+                "lake",
+                "io.waybill.client.spark.WaybillSparkCatalog",
+                "lake.uri",
+                site.stockUri().toString());
         try (Engine spark = Engine.sparkWithCatalogs(site, catalog)) {
             spark.run("USE lake");
             spark.run("CREATE NAMESPACE sales");
-            List.of("orders", "payments").forEach(table -> spark.run("CREATE TABLE sales." + table + " AS SELECT 1 AS id"));
+            List.of("orders", "payments")
+                    .forEach(table -> spark.run("CREATE TABLE sales." + table + " AS SELECT 1 AS id"));
 
             statementsOfTheRecipe().forEach(spark::run);
             assertThat(spark.value(COUNTS)).isEqualTo("2|2");
@@ -35,7 +41,8 @@ class PublishingTest {
                             "'audit', array('waybill.sales.orders')", "not in the catalog lake",
                             "'audit', array('sales.orders', NULL)", "is null",
                             "'absent', array('sales.orders')", "no branch absent")
-                    .forEach((arguments, complaint) -> assertThatThrownBy(() -> spark.run("CALL system.publish(" + arguments + ")"))
+                    .forEach((arguments, complaint) -> assertThatThrownBy(
+                                    () -> spark.run("CALL system.publish(" + arguments + ")"))
                             .hasMessageContaining(complaint));
             assertThat(spark.value(COUNTS)).isEqualTo("2|2");
 

@@ -100,7 +100,8 @@ final class OpenSource implements Source, Closeable {
         CompletableFuture<T> answer = CompletableFuture.supplyAsync(() -> work.apply(catalog.get()), Threads.VIRTUAL)
                 .whenComplete((_, _) -> calls.release());
         try {
-            return requireNonNull(Uninterruptibles.getUninterruptibly(answer, Duration.ofNanos(deadline - System.nanoTime())));
+            return requireNonNull(
+                    Uninterruptibles.getUninterruptibly(answer, Duration.ofNanos(deadline - System.nanoTime())));
         } catch (ExecutionException e) {
             // Without its cause, which may quote a secret.
             throw new UnavailableException(

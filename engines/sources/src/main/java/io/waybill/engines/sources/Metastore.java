@@ -1,24 +1,24 @@
 package io.waybill.engines.sources;
 
-import org.apache.hadoop.hive.serde2.typeinfo.PrimitiveTypeInfo;
-import org.apache.hadoop.hive.ql.io.sarg.SearchArgument;
-import org.apache.hadoop.hive.metastore.api.FileMetadataExprType;
-import org.apache.hadoop.hive.metastore.FileFormatProxy;
-import org.apache.hadoop.hive.metastore.PartitionExpressionProxy;
-import java.util.List;
 import java.io.File;
 import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.util.List;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.RawLocalFileSystem;
 import org.apache.hadoop.hive.conf.HiveConf;
+import org.apache.hadoop.hive.metastore.FileFormatProxy;
 import org.apache.hadoop.hive.metastore.HiveMetaStore;
+import org.apache.hadoop.hive.metastore.PartitionExpressionProxy;
 import org.apache.hadoop.hive.metastore.RetryingHMSHandler;
 import org.apache.hadoop.hive.metastore.TSetIpAddressProcessor;
+import org.apache.hadoop.hive.metastore.api.FileMetadataExprType;
 import org.apache.hadoop.hive.metastore.txn.TxnDbUtil;
+import org.apache.hadoop.hive.ql.io.sarg.SearchArgument;
+import org.apache.hadoop.hive.serde2.typeinfo.PrimitiveTypeInfo;
 import org.apache.thrift.server.TThreadPoolServer;
 import org.apache.thrift.transport.TServerSocket;
 
@@ -55,7 +55,12 @@ public final class Metastore {
         }
 
         @Override
-        public boolean filterPartitionsByExpr(List<String> columns, List<PrimitiveTypeInfo> types, byte[] expression, String fallback, List<String> names) {
+        public boolean filterPartitionsByExpr(
+                List<String> columns,
+                List<PrimitiveTypeInfo> types,
+                byte[] expression,
+                String fallback,
+                List<String> names) {
             throw new UnsupportedOperationException();
         }
 
@@ -81,13 +86,16 @@ public final class Metastore {
         settings.set("datanucleus.schema.autoCreateAll", "true");
         settings.set("hive.metastore.try.direct.sql", "false");
         settings.set("hive.metastore.disallow.incompatible.col.type.changes", "false");
-        settings.set("hive.metastore.warehouse.dir", new File("warehouse").toURI().toString());
+        settings.set(
+                "hive.metastore.warehouse.dir", new File("warehouse").toURI().toString());
         settings.set("hive.metastore.expression.proxy", NoPartitions.class.getName());
         settings.set("fs.s3.impl", Buckets.class.getName());
         TxnDbUtil.prepDb(settings);
-        var handler = RetryingHMSHandler.getProxy(settings, new HiveMetaStore.HMSHandler("metastore", settings, false), false);
+        var handler = RetryingHMSHandler.getProxy(
+                settings, new HiveMetaStore.HMSHandler("metastore", settings, false), false);
         var socket = new TServerSocket(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
-        var server = new TThreadPoolServer(new TThreadPoolServer.Args(socket).processor(new TSetIpAddressProcessor<>(handler)));
+        var server = new TThreadPoolServer(
+                new TThreadPoolServer.Args(socket).processor(new TSetIpAddressProcessor<>(handler)));
         Thread.ofPlatform().daemon().start(server::serve);
         System.out.println("thrift://127.0.0.1:" + socket.getServerSocket().getLocalPort());
         System.in.transferTo(OutputStream.nullOutputStream());
