@@ -89,6 +89,11 @@ public final class WaybillTable extends BaseTable {
         return shown().mainAt(timeMillis, this::history);
     }
 
+    /** Unlike Iceberg's {@code TableUtil}, this has no metadata file written. */
+    public int formatVersion() {
+        return remote.definition().formatVersion();
+    }
+
     void loadBeforeUse() {
         remote.changed();
     }

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toMap;
 
+import io.waybill.client.WaybillTable;
 import io.waybill.client.compaction.ReadAhead;
 import io.waybill.client.compaction.Survey;
 import java.io.IOException;
@@ -20,9 +21,7 @@ import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Snapshot;
-import org.apache.iceberg.Table;
 import org.apache.iceberg.TableProperties;
-import org.apache.iceberg.TableUtil;
 import org.apache.iceberg.data.GenericFileWriterFactory;
 import org.apache.iceberg.data.Record;
 import org.apache.iceberg.deletes.BaseDVFileWriter;
@@ -36,14 +35,14 @@ import org.roaringbitmap.longlong.Roaring64NavigableMap;
 final class LateDeletes {
     private static final int FILES_AT_ONCE = 32;
 
-    private final Table table;
+    private final WaybillTable table;
     private final Deletes deletes;
     private final IdentityHashMap<DataFile, Roaring64NavigableMap> toWrite = new IdentityHashMap<>();
 
     /** The delete files of the inputs that have had late ones. */
     private final DeleteFileSet sources = DeleteFileSet.create();
 
-    LateDeletes(Table table) {
+    LateDeletes(WaybillTable table) {
         this.table = table;
         this.deletes =
                 new Deletes(file -> new ReadAhead(table.io()).newInputFile(file.location(), file.fileSizeInBytes()));
@@ -125,7 +124,7 @@ final class LateDeletes {
     }
 
     private boolean takesVectors() {
-        return TableUtil.formatVersion(table) >= 3;
+        return table.formatVersion() >= 3;
     }
 
     private PartitionSpec specOf(DataFile file) {

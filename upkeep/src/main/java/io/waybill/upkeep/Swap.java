@@ -3,6 +3,7 @@ package io.waybill.upkeep;
 import static io.waybill.client.compaction.Plan.sequenceOf;
 import static java.util.Objects.requireNonNull;
 
+import io.waybill.client.WaybillTable;
 import io.waybill.client.compaction.Survey;
 import io.waybill.client.compaction.Tally;
 import java.io.IOException;
@@ -18,7 +19,6 @@ import org.apache.iceberg.DataFile;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.RewriteFiles;
 import org.apache.iceberg.Snapshot;
-import org.apache.iceberg.Table;
 import org.apache.iceberg.util.ContentFileUtil;
 import org.apache.iceberg.util.DeleteFileSet;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +40,7 @@ final class Swap {
     /** How many more delete files than data files a commit may remove. The others go later. */
     private static final int MAX_DELETE_FILES = 20_000;
 
-    private final Table table;
+    private final WaybillTable table;
     private final Snapshot head;
     private final long readSequence;
     private final List<Rewritten> groups;
@@ -61,7 +61,7 @@ final class Swap {
      * @param table freshly loaded
      * @param isMinor whether to leave the delete files that only a look at the whole table can show to be unneeded
      */
-    Swap(Table table, Snapshot head, Batch batch, boolean isMinor) throws IOException {
+    Swap(WaybillTable table, Snapshot head, Batch batch, boolean isMinor) throws IOException {
         this.table = table;
         this.head = head;
         this.readSequence = batch.readSequence();

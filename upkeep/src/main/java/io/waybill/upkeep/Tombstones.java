@@ -2,6 +2,7 @@ package io.waybill.upkeep;
 
 import static java.util.Objects.requireNonNull;
 
+import io.waybill.client.WaybillTable;
 import io.waybill.client.compaction.ManifestEntries;
 import java.io.IOException;
 import java.util.Iterator;
@@ -15,7 +16,6 @@ import org.apache.iceberg.ManifestWriter;
 import org.apache.iceberg.RewriteManifests;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
-import org.apache.iceberg.TableUtil;
 
 /**
  * The entries by which manifests mark files as deleted. Each keeps its file's partition and bounds, and so values of erased
@@ -31,7 +31,7 @@ final class Tombstones {
     }
 
     /** Commits the same files without them. Iceberg copies data manifests itself. */
-    static void drop(Table table, List<ManifestFile> manifests) throws IOException {
+    static void drop(WaybillTable table, List<ManifestFile> manifests) throws IOException {
         RewriteManifests update = table.rewriteManifests().clusterBy(_ -> 0).rewriteIf(ManifestFile::hasDeletedFiles);
         for (ManifestFile manifest : manifests) {
             if (manifest.content() == ManifestContent.DELETES) {
@@ -44,12 +44,12 @@ final class Tombstones {
         update.commit();
     }
 
-    private static ManifestFile copyOfLive(Table table, ManifestFile manifest) throws IOException {
+    private static ManifestFile copyOfLive(WaybillTable table, ManifestFile manifest) throws IOException {
         String beside = manifest.path().substring(0, manifest.path().lastIndexOf('/') + 1);
         Iterator<Long> snapshotIds =
                 ManifestEntries.snapshotIdsIn(manifest, table.io()).iterator();
         ManifestWriter<DeleteFile> copy = ManifestFiles.writeDeleteManifest(
-                TableUtil.formatVersion(table),
+                table.formatVersion(),
                 table.specs().get(manifest.partitionSpecId()),
                 table.io().newOutputFile(beside + UUID.randomUUID() + "-m0.avro"),
                 null);

@@ -10,6 +10,7 @@ import com.google.common.base.Throwables;
 import com.google.common.primitives.Longs;
 import io.waybill.client.TableUpkeep;
 import io.waybill.client.TableUpkeep.Minor;
+import io.waybill.client.WaybillTable;
 import io.waybill.client.compaction.Plan;
 import io.waybill.client.compaction.Survey;
 import io.waybill.client.compaction.Tally;
@@ -93,7 +94,7 @@ final class Visit {
         }
     }
 
-    private final Supplier<Table> loader;
+    private final Supplier<WaybillTable> loader;
     private final HeldLease lease;
     private final TableUpkeep.Lease terms;
     private final Resources resources;
@@ -121,7 +122,7 @@ final class Visit {
      * @param spurned the files that earlier visits could not rewrite, and why. This one adds to them
      */
     Visit(
-            Supplier<Table> loader,
+            Supplier<WaybillTable> loader,
             HeldLease lease,
             Duration preparation,
             Resources resources,
@@ -470,7 +471,7 @@ final class Visit {
 
     /** Returns false if another commit has overtaken it, so that it may be tried again. */
     private boolean tryCommit(Table planned, Batch batch, boolean isMinor) throws IOException {
-        Table table = loader.get();
+        WaybillTable table = loader.get();
         Snapshot head = table.currentSnapshot();
         if (head == null || !table.uuid().equals(planned.uuid())) {
             throw new IllegalStateException("The table has been replaced");

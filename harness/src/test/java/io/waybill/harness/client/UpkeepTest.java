@@ -300,6 +300,25 @@ class UpkeepTest extends WithUpkeep {
         assertThat(drawn.rows()).isEqualTo(rows.get());
     }
 
+    /** On a table with a window the client would write one itself, and nothing deletes those. */
+    @Test
+    void aRoundAsksForNoMetadataFile() throws Exception {
+        withSmallFiles("orders", 2)
+                .table
+                .updateProperties()
+                .set("waybill.history.window", "200")
+                .commit();
+        List<String> paths = new CopyOnWriteArrayList<>();
+
+        String printed = runUpkeep((attempt, wire) -> {
+            paths.add(attempt.call().path());
+            return wire.send(attempt);
+        });
+
+        assertThat(printed).contains("110 data files into 3");
+        assertThat(paths).anyMatch(path -> path.contains("file=false")).noneMatch(path -> path.contains("file=true"));
+    }
+
     @Test
     void itCoversEveryWarehouse() throws Exception {
         String warehouse = name.namespace().toString();
