@@ -391,6 +391,7 @@ paths:
               properties:
                 worker: { type: string, minLength: 1, maxLength: 200 }
                 progress: { type: string }
+                last-id: { type: integer, format: int64, description: The `id` of the worker's last answer. Another tells the owner that it has missed some loads. }
                 turn:
                   type: object
                   description: Says that it could commit at once. With `oldest-file`, it asks for a minor turn, to remove only files from that sequence number on.
@@ -407,6 +408,7 @@ paths:
                   waits-for: { type: string, enum: [none, worker, pause, statement, spacing], description: 'With `worker`, another has the lease. With `none`, a worker that asked has its turn.' }
                   yield-ms: { type: integer, format: int64, description: The table's `waybill.upkeep.yield-ms` in force. }
                   spacing-ms: { type: integer, format: int64, description: The least time until the next full turn. }
+                  id: { type: integer, format: int64 }
                   waited-ms: { type: integer, format: int64, description: 'How long a full round has been ready. A worker sends it back, so that a new owner learns it.' }
                   seen-through: { type: integer, format: int64, description: A minor turn is for files with higher sequence numbers. }
                   pause-ms: { type: integer, format: int64, description: The time until the last pause lapses. }

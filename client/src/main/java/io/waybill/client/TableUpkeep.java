@@ -19,6 +19,9 @@ public final class TableUpkeep {
     private final TableIdentifier table;
     private final String path;
 
+    /** That of the lease which last answered. By it an owner learns that the table has been elsewhere. */
+    private volatile @Nullable JsonNode lastId;
+
     /** What keeps a worker from committing. */
     public enum Wait {
         NONE,
@@ -102,7 +105,11 @@ public final class TableUpkeep {
         } else if (ready instanceof Minor minor) {
             body.putObject("turn").put("oldest-file", minor.oldestFile);
         }
+        if (lastId != null) {
+            body.set("last-id", lastId);
+        }
         JsonNode answer = post("lease", body).json();
+        lastId = answer.get("id");
         return !answer.path("enabled").asBoolean()
                 ? null
                 : new Lease(

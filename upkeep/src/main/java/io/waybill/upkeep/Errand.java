@@ -22,6 +22,7 @@ final class Errand {
 
     private final WaybillCatalog catalog;
     private final TableIdentifier name;
+    private final TableUpkeep table;
     private final Consumer<String> report;
     private final Map<String, String> spurned = new ConcurrentHashMap<>();
     private Duration preparation = Duration.ofSeconds(10);
@@ -36,6 +37,7 @@ final class Errand {
     Errand(WaybillCatalog catalog, TableIdentifier name, Consumer<String> report) {
         this.catalog = catalog;
         this.name = name;
+        this.table = catalog.upkeep(name);
         this.report = report;
     }
 
@@ -81,7 +83,6 @@ final class Errand {
 
     /** Returns how long the table is to be left. */
     private Duration visit(String worker, Resources resources, Duration longestPause) throws InterruptedException {
-        TableUpkeep table = catalog.upkeep(name);
         TableUpkeep.Lease terms = table.lease(worker, "planning", null);
         if (terms == null || terms.waitsFor() == TableUpkeep.Wait.WORKER) {
             return SHORTEST_REST;

@@ -59,6 +59,9 @@ final class Lease {
 
     record Holder(String worker, String client, String progress) {}
 
+    /** Tells it from the leases of the table's other owners. */
+    final long id;
+
     private final Traffic traffic;
     private final LongSupplier sequence;
     private long longestStatement;
@@ -80,19 +83,39 @@ final class Lease {
 
     private Stage stage = Stage.OFFERED;
     private long turnAt = Traffic.NEVER;
-    private long fullTurnAt;
+    private long fullTurnAt = Traffic.NEVER;
     private long settledAt;
     private long statementEndedAt = Traffic.NEVER;
     private long insistedAt = Traffic.NEVER;
 
     /** @param sequence gives the table's newest sequence number */
     Lease(long now, long changedAt, long longestStatement, LongSupplier sequence) {
-        this.traffic = new Traffic(now, changedAt, sequence.getAsLong(), longestStatement);
+        this.traffic = new Traffic(longestStatement);
+        this.id = now;
         this.sequence = sequence;
         this.longestStatement = longestStatement;
         this.renewedAt = now;
-        this.fullTurnAt = traffic.isBlind(now) ? now : Traffic.NEVER;
         this.settledAt = now - SETTLING * longestStatement;
+        watchFrom(now, changedAt);
+    }
+
+    /**
+     * A table that has been with another owner meanwhile has had loads that this one has not seen. Only a worker can tell.
+     *
+     * @param lastId that of the lease which the worker last asked, if any
+     */
+    synchronized void meet(@Nullable Long lastId, long changedAt, long now) {
+        if (lastId == null ? now - renewedAt > longestStatement : lastId != id) {
+            watchFrom(now, changedAt);
+        }
+    }
+
+    private void watchFrom(long now, long changedAt) {
+        traffic.watchFrom(now, changedAt, sequence.getAsLong());
+        if (traffic.isBlind(now)) {
+            endTurn();
+            fullTurnAt = now;
+        }
     }
 
     /**

@@ -70,19 +70,22 @@ final class Traffic {
     };
 
     private long longestStatement;
-    private long usedAt;
+    private long usedAt = NEVER;
 
     /** Statements that began before anybody watched may run until this time. */
-    private final long blindUntil;
+    private long blindUntil = NEVER;
 
-    private final long firstSequence;
+    private long firstSequence;
+
+    Traffic(long longestStatement) {
+        this.longestStatement = longestStatement;
+    }
 
     /** @param changedAt the table's last commit. If that is recent, the table may have statements that nobody has seen begin */
-    Traffic(long now, long changedAt, long sequence, long longestStatement) {
-        this.firstSequence = sequence;
-        this.longestStatement = longestStatement;
-        this.usedAt = changedAt;
-        this.blindUntil = now - changedAt < longestStatement ? now + longestStatement : NEVER;
+    void watchFrom(long now, long changedAt, long sequence) {
+        firstSequence = sequence;
+        usedAt = Math.max(usedAt, changedAt);
+        blindUntil = now - changedAt < longestStatement ? now + longestStatement : NEVER;
     }
 
     void expect(long longestStatement) {

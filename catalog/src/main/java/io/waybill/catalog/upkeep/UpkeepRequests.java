@@ -108,14 +108,16 @@ public final class UpkeepRequests {
             return Reply.json(reply);
         }
         TableIdentifier name = request.table();
-        Lease lease = leases.open(
-                name, ledger.now() - table.head.updatedAtMillis(), table.yieldMillis, () -> sequenceOf(name));
+        long idleMillis = ledger.now() - table.head.updatedAtMillis();
+        Lease lease = leases.open(name, idleMillis, table.yieldMillis, () -> sequenceOf(name));
         JsonNode turn = body.path("turn");
         synchronized (lease) {
             heed(lease, table);
             long now = leases.now();
+            lease.meet(body.has("last-id") ? body.get("last-id").asLong() : null, now - idleMillis, now);
             Lease.Wait wait = lease.take(taker, turn.isObject(), now) ? ask(lease, turn, now) : Lease.Wait.WORKER;
             reply.put("waits-for", Ascii.toLowerCase(wait.name()))
+                    .put("id", lease.id)
                     .put("yield-ms", table.yieldMillis)
                     .put("spacing-ms", lease.spacingLeft(now))
                     .put("waited-ms", lease.waited(now))

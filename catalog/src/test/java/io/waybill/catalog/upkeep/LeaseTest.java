@@ -3,6 +3,7 @@ package io.waybill.catalog.upkeep;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waybill.catalog.upkeep.Traffic.Commit;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -135,6 +136,21 @@ class LeaseTest {
             assertThat(owner.loading("trino", now)).isNull();
             owner.hasWaited(waited, now);
             assertThat(owner.askForTurn(false, false, now)).isEqualTo(Lease.Wait.NONE);
+        }
+    }
+
+    @Test
+    void anOwnerThatHasTheTableAgainWaitsOutTheStatementsThatBeganElsewhere() {
+        long now = 5 * YIELD;
+        lease.meet(lease.id, now, now);
+        assertThat(lease.waitAt(now)).isEqualTo(Lease.Wait.NONE);
+
+        for (Long lastId : Arrays.asList(lease.id + 1, null)) {
+            now += 2 * YIELD;
+            sequence += 100;
+            lease.meet(lastId, now, now);
+            assertThat(lease.waitAt(now)).isEqualTo(Lease.Wait.SPACING);
+            assertThat(lease.seenThrough(now)).isEqualTo(sequence);
         }
     }
 
