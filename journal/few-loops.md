@@ -27,7 +27,7 @@ So the way to a cheaper request is to have one thread do the same thing several 
 2. **A node goes by its own cores** (`OwnCores`). The JVM knows a container's limits, but not an affinity. Stolen time now counts as busy too.
 3. **It pauses from 300 requests a second,** where it needed 1,000. In one run two of three nodes did not pause on cores that were 90% busy, since each was just under that rate.
 4. **A node that pauses may go down to one carrier.**
-5. **Small things.** The caches evict by a clock. Storage uses a further loop only when the first is behind, and not because many requests wait. A paced loop that has work is not woken by a system call. Two regular expressions, some streams and an unread checksum are gone.
+5. **Small things.** The caches evict by a clock. Storage uses a further loop only when the first is behind, and not because many requests wait. Two regular expressions, some streams and an unread checksum are gone.
 
 | How to use few loops | Verdict |
 | --- | --- |
@@ -82,6 +82,8 @@ So three cores are at the edge. Nothing here was run on 8-core nodes at the whol
 | No unrolling; wider type profiles; non-temporal prefetches; Netty's pooled allocator without checks | Within 2 | Within 3 | Within 4 |
 
 Only the first was built. Lower thresholds would flatter a JVM that is a minute old, and cost a node that restarts under load.
+
+**A paced loop that never blocks** while it has work was to spare other threads the system call that wakes it. The counts did not fall, since Netty then makes that call itself at each look. It was in the timed builds, and has been taken back.
 
 **Wrong guesses.** We expected much of the code to be still in C1, and it was 5%. We expected streams to be a large part, and their own machinery was 2%.
 A first test of packing passed with nothing to test, because with the port 0 Vert.x gives each loop a port of its own.

@@ -34,13 +34,10 @@ public final class PacedPolling implements SelectStrategy {
     @Override
     public int calculateStrategy(IntSupplier poll, boolean hasTasks) throws Exception {
         Duration current = pause;
-        if (current.isZero()) {
-            return PROMPT.calculateStrategy(poll, hasTasks);
+        if (!current.isZero()) {
+            LockSupport.parkNanos(lookedAt + current.toNanos() - System.nanoTime());
+            lookedAt = System.nanoTime();
         }
-        LockSupport.parkNanos(lookedAt + current.toNanos() - System.nanoTime());
-        lookedAt = System.nanoTime();
-        // Until a loop has slept on its sockets again, those who bring it tasks make no system call to wake it.
-        int ready = poll.get();
-        return ready > 0 || hasTasks ? ready : SELECT;
+        return PROMPT.calculateStrategy(poll, hasTasks);
     }
 }
