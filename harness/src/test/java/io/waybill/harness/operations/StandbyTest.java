@@ -6,8 +6,10 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.waybill.catalog.Lake;
+import io.waybill.catalog.warehouses.WarehouseRows;
 import io.waybill.cli.NodeClient;
 import io.waybill.cli.Ports;
+import io.waybill.ledger.store.Store;
 import io.waybill.server.Node;
 import io.waybill.server.NodeConfig;
 import io.waybill.server.Seams;
@@ -18,6 +20,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -202,6 +205,33 @@ class StandbyTest {
         assertThat(givenUp(Duration.ZERO)).isEmpty();
         hide(data.location());
         assertThat(givenUp(Duration.ZERO)).hasSize(3);
+    }
+
+    @Test
+    void aFurtherWarehouseIsReadWithThisRegionsSettingsAndKeepsThem() throws IOException {
+        await().atMost(PATIENCE)
+                .until(() ->
+                        waybill("warehouse", "create", "sales", "--location", dir.resolve("sales"), "--uri", ADDRESS)
+                                        .status()
+                                == 0);
+        try (RESTCatalog sales = new RESTCatalog()) {
+            sales.initialize(
+                    "sales",
+                    Map.of("uri", ADDRESS.toString(), "io-impl", LocalFileIO.class.getName(), "warehouse", "sales"));
+            sales.createNamespace(name.namespace());
+            hide(append(sales.createTable(name, Lake.SCHEMA)).location());
+        }
+        assertThat(givenUp(PATIENCE)).hasSize(1);
+        Path drill = Files.writeString(
+                settings("drill"), "standby.warehouse.sales.check-data-files=false", StandardOpenOption.APPEND);
+
+        assertThat(waybill("standby", "drill", "--config", drill, "--from", dir.resolve("west"))
+                        .output())
+                .contains("given up: 0");
+        try (Store store = Store.open(dir.resolve("drill/store"))) {
+            assertThat(WarehouseRows.named(store.rows(), "sales").settings())
+                    .containsEntry("check-data-files", "false");
+        }
     }
 
     @Test
