@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.junit.jupiter.api.AfterAll;
@@ -27,7 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 class SlowCommitsTest {
     private static final String TRACE = "4bf92f3577b34da6a3ce929d0e0e4736";
     private static final String SPAN = "00f067aa0ba902b7";
-    private static final StringBuffer COLLECTED = new StringBuffer();
+    private static final List<String> COLLECTED = new CopyOnWriteArrayList<>();
 
     private static SecureCluster cluster;
     private static BlobService store;
@@ -39,7 +40,7 @@ class SlowCommitsTest {
     @BeforeAll
     static void start(@TempDir Path dir) throws Exception {
         collector = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", call -> {
-            COLLECTED.append(new String(call.getRequestBody().readAllBytes(), ISO_8859_1));
+            COLLECTED.add(new String(call.getRequestBody().readAllBytes(), ISO_8859_1));
             call.sendResponseHeaders(200, -1);
             call.close();
         });
@@ -125,7 +126,8 @@ class SlowCommitsTest {
         assertThat(traced.get(team.path("namespaces/db/tables/t")).status()).isEqualTo(200);
 
         await().atMost(Duration.ofMinutes(2))
-                .untilAsserted(() -> assertThat(COLLECTED).contains(raw(TRACE), raw(SPAN), "LOAD_TABLE", "db.t"));
+                .untilAsserted(() ->
+                        assertThat(String.join("", COLLECTED)).contains(raw(TRACE), raw(SPAN), "LOAD_TABLE", "db.t"));
     }
 
     private Rest.Answer append(Rest node) {
