@@ -88,5 +88,6 @@ Idle loads are not on this list. They need no owner and no memory, so they grow 
 
 - The first batch of finishing commands was taken inside `synchronized`, in the method that then read the ledger. The simulation preempts no thread that holds a monitor, and an interpreted frame still shows one that it has released.
   So a seed ran differently once that method was compiled. It took a trace of every random number to find.
+- Without its condition on the name, the janitor could finish with a dropped table just after its undrop, which then had no reminders until its next commit. A model found that by reading. The condition is back for a table that lacks its name.
 - The shifted seeds found an older race: a commit failed with a 500 if another node expired its head while it sought a census. It now tries again.
 - A table with a Flink sink's checkpoint of the last day, or a tag that keeps a dropped branch, still stays listed. What those hold back moves with time in ways that we did not work out.

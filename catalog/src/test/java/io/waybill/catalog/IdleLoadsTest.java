@@ -11,7 +11,7 @@ import org.apache.iceberg.Table;
 import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Any node shows an idle table from its rows, as its owner would. */
 class IdleLoadsTest {
@@ -19,9 +19,9 @@ class IdleLoadsTest {
     private final Catalog other = catalog.newNode(catalog.ledger);
 
     @ParameterizedTest
-    @ValueSource(strings = {"format-version=1", "format-version=3", "waybill.managed=true", "waybill.history.window=2"})
-    void anyNodeShowsWhatTheOwnerDid(String property) {
-        Table table = catalog.create("t", Map.of(property.split("=")[0], property.split("=")[1]));
+    @CsvSource({"format-version,1", "format-version,3", "waybill.managed,true", "waybill.history.window,2"})
+    void anyNodeShowsWhatTheOwnerDid(String property, String value) {
+        Table table = catalog.create("t", Map.of(property, value));
         long first = catalog.append("t");
         table.refresh();
         table.updateSchema().addColumn("more", Types.StringType.get()).commit();

@@ -69,6 +69,17 @@ class IdleTablesTest {
     }
 
     @Test
+    void anUndropThatOvertakesTheJanitorKeepsItsTableListed() {
+        create(1);
+        catalog.send(Operation.DROP_TABLE, "t0", "");
+
+        sweep(() -> assertThat(catalog.send(Operation.UNDROP_TABLE, "t0", "").status())
+                .isLessThan(300));
+
+        assertThat(changedTables()).containsExactly("t0");
+    }
+
+    @Test
     void aJanitorThatOvertakesASlowCommitLeavesItsTableListed() {
         create(1);
         AtomicBoolean isFirst = new AtomicBoolean(true);

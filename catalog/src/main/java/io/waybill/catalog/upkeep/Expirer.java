@@ -52,14 +52,14 @@ public final class Expirer {
     }
 
     /**
-     * Expires what is due, and returns the earliest time at which more may become so without a change.
+     * Expires what is due, and returns the earliest time at which more may become so without a change, or 0 if that is not known.
      */
     public long expire(Changed changed) {
         Transaction basis = new Transaction(ledger.rows());
         long tableId = changed.tableId();
         // A dropped table stays as it is, in case it is brought back or registered elsewhere.
         if (!changed.hasItsName(basis)) {
-            return Reminders.NEVER;
+            return 0;
         }
         Managed managed =
                 new Managed(ledger.rows(), Inherited.fixed(basis, changed.name().namespace()));

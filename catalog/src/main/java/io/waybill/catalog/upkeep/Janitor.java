@@ -357,8 +357,10 @@ public final class Janitor {
     private void tend(Reminders.Due due, boolean isJudged, Consumer<Command> finished) {
         Changed changed = due.table();
         Transaction basis = new Transaction(ledger.rows());
-        // Each condition costs every node a read. A rename makes no version, but rewrites the row of a change.
-        boolean hasName = changed.hasItsName(due.hasChanged() ? new Transaction(ledger.rows()) : basis);
+        // Each condition costs every node a read. A rename makes no version, but rewrites the row of a change. That
+        // row cannot show that a lost name has come back.
+        boolean hasName =
+                (due.hasChanged() && changed.hasItsName(new Transaction(ledger.rows()))) || changed.hasItsName(basis);
         basis.require(due.hasChanged() ? changed.isStored() : new Condition.Absent(Changed.key(changed.tableId())));
         due.dismiss(basis);
         if (!hasName && !due.hasChanged()) {
@@ -394,7 +396,7 @@ public final class Janitor {
             return true;
         }
         var _ = Inherited.fixed(basis, changed.name().namespace());
-        long nextExpiry = expirer.expire(changed);
+        long nextExpiry = hasName ? expirer.expire(changed) : Reminders.NEVER;
         long next = Math.min(nextExpiry, pipeline.censuses().nextRenewalMillis(tableId, nextExpiry != Reminders.NEVER));
         TableState table = requireNonNullElse(pipeline.committed(tableId), seen);
         if (table.head().filedAtMillis() < ledger.now() - MAX_UNFILED.toMillis()) {
