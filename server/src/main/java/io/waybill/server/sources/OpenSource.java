@@ -62,7 +62,7 @@ final class OpenSource implements Source, Closeable {
                     : null;
         } catch (SourceFiles.Located file) {
             return file.location();
-        } catch (NoSuchTableException | NoSuchNamespaceException _) {
+        } catch (NoSuchTableException | NoSuchNamespaceException missing) {
             return null;
         }
     }
