@@ -87,15 +87,9 @@ public final class ClusterMeter {
 
     /** Each node's, which is empty if it does not answer. */
     private List<String> metrics() {
-        String token = run.target().properties().get("token");
-        Message request = Message.of("GET", "/metrics");
         return run.target().uris().stream()
                 .filter(_ -> run.target().waybill())
-                .map(node -> ask(
-                                courier,
-                                node,
-                                token == null ? request : request.with("Authorization", "Bearer " + token))
-                        .text())
+                .map(node -> ask(courier, node, get(run, "/metrics")).text())
                 .toList();
     }
 
@@ -154,6 +148,13 @@ public final class ClusterMeter {
             times.recordValue(clock.micros() - began);
         }
         return times.getValueAtPercentile(99) / 1000.0;
+    }
+
+    /** With the run's token, if it has one. */
+    static Message get(Run run, String path) {
+        String token = run.target().properties().get("token");
+        Message request = Message.of("GET", path);
+        return token == null ? request : request.with("Authorization", "Bearer " + token);
     }
 
     static Answer ask(Courier courier, URI server, Message request) {

@@ -58,8 +58,10 @@ public record OperatorFaults(Run run, RunClock clock) {
         if (run.workload().faults().isEmpty()) {
             return List.of();
         }
-        try (Courier courier = new Courier(Duration.ofSeconds(1))) {
-            JsonNode nodes = ClusterMeter.ask(courier, run.target().uris().getFirst(), Message.of("GET", "/v1/nodes"))
+        try (Courier courier = new Courier(Duration.ofSeconds(1));
+                Courier patient = new Courier(Duration.ofSeconds(30))) {
+            JsonNode nodes = ClusterMeter.ask(
+                            patient, run.target().uris().getFirst(), ClusterMeter.get(run, "/v1/nodes"))
                     .json()
                     .path("nodes");
             Map<String, List<Watched>> watched = run.workload().faults().stream()

@@ -1,5 +1,6 @@
 package io.waybill.harness.bench.meter;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
@@ -55,27 +56,39 @@ class OperatorFaultsTest {
 
     @Test
     void aReadyNodeWithoutWeightCountsAsSlowedButNotAsFrozen() throws IOException {
+        Fault frozen = new Fault(0, 5, Fault.Action.PAUSE, Fault.Target.LEADER);
+        Fault slowed = new Fault(0, 5, Fault.Action.STARVE, Fault.Target.LEADER);
+
+        assertThat(onASecuredNodeWithoutWeight(frozen, slowed))
+                .extracting(Outage::fault)
+                .containsExactly(slowed);
+    }
+
+    @Test
+    void aSecuredClustersZonesAreKnown() throws IOException {
+        assertThat(onASecuredNodeWithoutWeight(new Fault(0, 5, Fault.Action.STARVE, Fault.Target.LEADER_ZONE)))
+                .flatExtracting(Outage::victims)
+                .containsExactly("n1");
+    }
+
+    private static List<Outage> onASecuredNodeWithoutWeight(Fault... faults) throws IOException {
         var address = new InetSocketAddress(
                 InetAddress.ofLiteral(Ports.HOST), Ports.claimFree().http(1));
+        URI uri = URI.create("http://" + Ports.HOST + ":" + address.getPort());
         HttpServer node = HttpServer.create(address, 0, "/", exchange -> {
             try (exchange) {
-                exchange.sendResponseHeaders(exchange.getRequestURI().getQuery() == null ? 200 : 503, 2);
-                exchange.getResponseBody().write(new byte[] {'{', '}'});
+                boolean isKnown = "Bearer t".equals(exchange.getRequestHeaders().getFirst("Authorization"));
+                String nodes = "{\"nodes\": [{\"id\": \"n1\", \"uri\": \"" + uri + "\", \"zone\": \"a\"}]}";
+                exchange.sendResponseHeaders(exchange.getRequestURI().getQuery() == null ? 200 : 503, 0);
+                exchange.getResponseBody().write((isKnown ? nodes : "{}").getBytes(UTF_8));
             }
         });
         node.start();
         try {
-            Fault frozen = new Fault(0, 5, Fault.Action.PAUSE, Fault.Target.LEADER);
-            Fault slowed = new Fault(0, 5, Fault.Action.STARVE, Fault.Target.LEADER);
-            var workload =
-                    new Workload(1, 5, 0, Workload.BlobLatency.NONE, 0, List.of(), List.of(), List.of(frozen, slowed));
-            var target = new Run.Target(
-                    List.of(URI.create("http://" + Ports.HOST + ":" + address.getPort())), true, Map.of());
+            var workload = new Workload(1, 5, 0, Workload.BlobLatency.NONE, 0, List.of(), List.of(), List.of(faults));
+            var target = new Run.Target(List.of(uri), true, Map.of("token", "t"));
             Run run = new Run("", workload, Mode.plain(false), target, "", "", Map.of(), 0, 0, true, List.of(), null);
-
-            assertThat(new OperatorFaults(run, RunClock.startingAt(Instant.now().plusSeconds(2))).observe())
-                    .extracting(Outage::fault)
-                    .containsExactly(slowed);
+            return new OperatorFaults(run, RunClock.startingAt(Instant.now().plusSeconds(2))).observe();
         } finally {
             node.stop(0);
         }
