@@ -112,6 +112,8 @@ Each page records one decision: the problem, the options with their numbers, and
 - [Admission at the receiving node](admission-at-entry.md)
 - [The accept queue, and each table's work](accept-queue.md)
 - [One scheduler](scheduler.md)
+- [The first seconds after a fault, and floods](first-seconds.md)
+- [When all nodes restart](restart.md)
 - [Quotas](quotas.md)
 - [Keeping requests within the heap](memory.md)
 - [Large requests and uneven traffic](large-requests.md)

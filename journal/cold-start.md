@@ -104,3 +104,4 @@ Each is one start, and the two starts with the defaults differ by 18%. The AOT c
 | Another collector | Not tried again. [set-aside/event-loops.md](set-aside/event-loops.md) has ZGC, and in our profiles G1 took under 2% once warm. Compact object headers were on already |
 
 The floor is a JVM that has to compile: about 25 CPU-seconds for that, and as much again in slow code meanwhile. Only compiled code that outlives the process would remove it.
+[A later trial](restart.md) did find a large gain from the AOT cache, on nodes whose compilers had other cores.

@@ -88,5 +88,5 @@ The rule, set beforehand, voids a run only if its report does or it has none. **
 
 - One pair is too few for a ratio, and the host took more from 0.5.0 in every turn. The generator reached its limit of operations in flight in all runs, so these are the whole machine's rates.
 - In its valid run the new build kept up until the kill, with a commit p99 of 0.9 s. That was 1.5 s for the kill's first 3 s, and then rose to 12 s. It had not recovered by the end.
-- In that run each unaided client gave up 115 times, and those with Iceberg's defaults mostly with `RESTException`. The cause was not traced.
+- In that run each unaided client gave up 115 times, and those with Iceberg's defaults mostly with `RESTException`. That machine had no HAProxy, [which very likely explains it](first-seconds.md#the-unaided-clients).
 - In its void runs, four and five stock deletes ended in `IllegalArgumentException`. That was not traced either. Only three kinds of error were kept for each run, so 0.5.0 may have had them too.
