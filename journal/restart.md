@@ -1,10 +1,10 @@
 # When all nodes restart
 
-**Aim.** Commits land 5 s after all nodes are started again under load, and at the offered rate after 20 s. **Both are missed with the default options.** The first commit now lands after 11 to 15 s where it took over 20.
-The offered rate is back after 30 to 35 s, which is no sooner than before. With a trained AOT cache it is 7.7 s and 15 s, but nothing ships one.
+**Aim.** Commits land 5 s after all nodes are started again under load, and at the offered rate after 20 s. **The first is missed.** On an idle machine, commits land from about 10 s on, and at the offered 313 a second from 15 s.
+On a busy one they land after 11 to 15 s where it took over 20, and the offered rate is back after 30 to 35 s, which is no sooner than before. A trained AOT cache makes that 7.7 s and 15 s, but nothing ships one.
 
-All figures are from `testing/overload.py`'s rig: three nodes with one core each, their compilers on other cores, slow blobs, and 360 commits a second, which is 40% of the warm capacity.
-The machine's other cores were busy, and **each figure is one restart.**
+The figures below are from `testing/overload.py`'s rig: three nodes with one core each, their compilers on other cores, slow blobs, and 360 commits a second, which is 40% of the warm capacity.
+The machine's other cores were busy, and **each figure is one restart.** The one run on an idle machine landed 0, 1, 253, 438 and 577 commits a second in its first windows of 5 s. 71 gave up, and the usual p99 was back after 40 s.
 
 ## Where the 20 s went
 

@@ -126,6 +126,8 @@ Another principal's `wrk` on 3,000 connections, each of which asks again at once
 
 ## Left
 
+[A later page](first-seconds.md) takes some of these up.
+
 - Run every scenario three times on a quiet machine, and the secured peak through a kill, a freeze and a cut on separate machines. Nothing here has run on a node with more than one core of its own.
 - Connections, buffers, working memory, events and rankings still refuse by themselves, with a `Retry-After` that no book has planned.
 - The heap's shares are in one class, `HeapShare`, but come to 1.2 heaps.
