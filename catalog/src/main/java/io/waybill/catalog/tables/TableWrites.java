@@ -422,8 +422,8 @@ public final class TableWrites {
     /** Requirements or a writer outside an {@code append} would silently guard nothing. */
     static void requireOnly(JsonNode json, String... fields) {
         json.fieldNames()
-                .forEachRemaining(field -> checkArgument(
-                        List.of(fields).contains(field), "The request cannot have the field %s there", field));
+                .forEachRemaining(field ->
+                        checkArgument(List.of(fields).contains(field), "A transaction has no field %s there", field));
     }
 
     private static boolean flag(JsonNode body, String field) {
