@@ -108,7 +108,13 @@ Half is 2.28 ms. Of the 3.0, carriers have 1.05, loops for clients 0.65, storage
 
 ## Beside Iceberg's reference server
 
-One run each, as in [the benchmarks](../docs/reference/benchmarks.md#against-other-catalogs), with fast blobs and the same changes. The reference server landed 1,991 commits a second. Waybill's client landed 8,655, which is **4.3 times as many, where the aim is 10.**
-Stock clients landed 3,356 in a run that is **void,** since the host took 13% of the machine. The aim for them is 3 times.
+These are single runs with fast blobs and 384 writers, as in [the benchmarks](../docs/reference/benchmarks.md#against-other-catalogs). The reference server landed 1,991 commits a second, beside the first row. Waybill broke no promise.
 
-Our client's figure is below the 10,300 of `79c1d0c4`. The machine was two thirds busy and the nodes used 11 cores, so 384 writers were bound by their latency of 44 ms, and not by the nodes' CPU.
+| Commits a second | Stock clients | Waybill's client |
+| --- | --- | --- |
+| Just before `b0e1a613` | 3,356. **Void:** the host took 13% | 8,655 |
+| `fdbff160`, on another machine of the same kind | 4,137 | 9,045 |
+| The same without packing, own cores, one carrier and the rule for storage's loops | 4,267 | 8,932 |
+
+So the ratios are **2.1 and 4.3 to 4.5, where the aims are 3 and 10.** This page's changes make no difference that one run can show: the machine was about two thirds busy and the nodes used 9 to 12 cores,
+so the writers were bound by their latency, 71 and 39 ms at the median. Our client's figure is 12% below the 10,300 of `79c1d0c4`, and that was not traced.
