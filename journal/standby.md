@@ -85,6 +85,7 @@ All ran on a shared machine of 32 cores whose load was 40 to 190, so the times a
 | `Backlog` alone, with made-up commits to random ones of 3 million tables, and 30,000 pending | 70 µs of CPU each, with the store in the page cache |
 | Idle, with 6,000 tables | 9 reads and listings a second, none of them of a table |
 | `faults region --rate 100 --seconds 25` | Promoted after 39 s, and three nodes served after 46 s. Of 2,760 acknowledged commits 2,108 were kept, and the report named 568 |
+| `faults region`, at 200 a second | 43 and 53 s. Of 19,949, 18,049 were kept and 1,628 named, 255 of them past a gap. The rest had not reached the replica's archive |
 | `faults region --rate 60 --seconds 30 --nodes 1 --keys 30000000 --old-region RUNNING` | 39 and 47 s. Of 2,676, 1,870 were kept and 799 named. The rest were not archived when the fence halted the node |
 | The manual by hand, with Spark, Flink and Trino | Served after 54 s, with the quick compiler alone. Each read the right rows, Trino once the paths were rewritten |
 
