@@ -229,6 +229,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [Checking terms, weights, admission and the S3 client from outside](outside-check-of-nodes.md)
 - [Checking replays and reruns from outside](outside-check-of-reruns.md)
 - [An outside check of the resident record and the bounds on overload](outside-check-of-the-resident-record.md)
+- [An outside check of moving in, the standby and the scheduler's refusals](outside-check-of-moving-and-the-standby.md)
 - [An outside check of silent nodes](outside-check-of-silent-nodes.md)
 - [An outside check of 0.6.0's rules on tables](outside-check-of-the-table-rules.md)
 - [An outside check of events, groups, appenders, signing and the archive](outside-check-of-the-platform.md)
