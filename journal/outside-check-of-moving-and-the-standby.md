@@ -46,6 +46,7 @@ Each was fixed within minutes by the code's author. "Again" says whether the tes
 | Shared keys for three levels, six tables and three nodes, across changes of grants, a swap of names and a kill | 144 loads. Each key was tried on all six tables |
 | A rolling upgrade from 0.5.0 under load, with a step back, empty disks and power cuts | 13,529 operations |
 | A sink upserts beside two processes of upkeep, of which one is killed, as is a node. The tester's own reader compares the rows after each of upkeep's commits | Two runs; 1,130 upserts and 14 snapshots checked, of which 7 had merged equality deletes and 10 had files of minor rounds. In the first, one visit ended in an exception whose cause was not kept |
+| Two publishers, with resends, beside a writer of both branches, through a kill and a freeze. A joint load follows each | 1,076 publications. None was seen in part |
 | The recorded load once more, on 02df1734, in a second warehouse with TLS, vended keys, the archive and upkeep, under 11 faults | 808 changes and 4,210 loads |
 
 The recorded load's checker caught each of twelve doctored records, and that of the statuses each of three.
@@ -63,4 +64,4 @@ The refusals that the scheduler's and the warehouses' code had added were also r
 
 ## Not tried
 
-A Hive or REST source; Flink's and Kafka Connect's positions across a promotion; a warehouse with its own endpoint in a standby; a throttled STS; publishing; and a pause of upkeep that meets a commit which a dead owner had allowed.
+A Hive or REST source; Flink's and Kafka Connect's positions across a promotion; a warehouse with its own endpoint in a standby; a throttled STS; and a pause of upkeep that meets a commit which a dead owner had allowed.
