@@ -30,6 +30,15 @@ A setting for the rate would be wrong by default: MinIO has no limit, and Amazon
 
 At first a principal could queue behind a crawl only while it had under eight calls in line. On one node, five calls a second reached that, and 18 of the 550 were refused. Half of an even share of the line now counts as few too.
 
+## On three nodes
+
+One principal made 100 loads a second of 600 tables, with no retries, against a mock STS that allowed 25 calls a second. Each row is one run of a minute on a busy machine. The roofline is 600 calls, and 24 s less the mock's burst.
+
+| | Calls served | Calls throttled | Loads that failed | The last failure, by |
+| --- | --- | --- | --- | --- |
+| Before | 1,071 | 1,972 | 1,484 | 35 s |
+| After | 600 | 25 | 582 | 20 s |
+
 ## What is left
 
 Several principals that each poll a million tables need more than 600 calls a second at a lifetime of an hour, whatever the nodes do. Pollers seldom read a file, so the next step is to answer a load without keys,

@@ -76,7 +76,7 @@ class TableQuotasTest {
     }
 
     @Test
-    void aTableQuotasForWhomItWasMadeUnderWhoeverDropsIt() {
+    void aTableCountsForWhomItWasMadeUnderWhoeverDropsIt() {
         Principal founder = Principal.named("founder");
         Principal guest = new Principal("guest", "guest", 0, List.of("group:g"));
         create("before", founder);

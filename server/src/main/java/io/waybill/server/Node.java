@@ -174,6 +174,7 @@ public final class Node implements AutoCloseable {
                         .setEventLoopPoolSize(limits.threads())
                         .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)))
                 .build();
+        quotas = new QuotaBook(ledger, raft.messenger(), this::otherLiveNodes, System::nanoTime);
         liveness = new Liveness(config.id(), this::memberIds, this::catchUp, raft.messenger());
         storageProbe = new StorageProbe(marks(config, storage), config.id());
         liveness.watchStorage(storageProbe::silence);
@@ -223,7 +224,6 @@ public final class Node implements AutoCloseable {
         metrics.watch(new Gauges(config.id(), cluster::health, raft, catalogs, config.dataDirectory(), storageProbe));
         metrics.watch(healthGauges);
         metrics.watchCallers(scheduler, warehouses::nameOf);
-        quotas = new QuotaBook(ledger, raft.messenger(), this::otherLiveNodes, System::nanoTime);
         metrics.watch(new CertificateGauges(certificates));
         audit = security.auditLog(seams.clock());
         tracing = new Tracing(
@@ -475,6 +475,7 @@ public final class Node implements AutoCloseable {
                 .thenCompose(_ -> format.negotiateOnce(memberIds()))
                 .thenCompose(_ -> raft.sign())
                 .thenRun(this::readZones)
+                .thenRun(quotas::refresh)
                 .thenCompose(_ -> secrets.declare(raft, config.id()))
                 .thenCompose(_ -> seals.agreeWithCluster())
                 .thenCompose(_ -> archiveSeals.agreeWithCluster())
