@@ -42,3 +42,11 @@ as it was there, so tables that come and go meanwhile are not lost. The first co
 
 A drop must take away exactly what the table added, whoever has joined or left a group since. So a table records the holders that it was created under, and a quota enrols the principals that it covers when it is set.
 The create, the drop and the recount all use that one rule.
+
+## On three nodes
+
+One run, on a busy machine. Twelve clients created and dropped tables for 25 s under a limit of 40, and one node was killed meanwhile. 379 creates and 342 drops landed, and 592 creates got 403.
+No listing showed more than 40 tables, and the count agreed with the last one. A hundred clients then loaded through the two survivors for 20 s under a rate of 50. They got 1,101 answers, which is the rate,
+its burst and its second of waiting, and 3,827 refusals.
+
+Setting a limit on tables was not timed on a large warehouse.
