@@ -64,6 +64,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [Turns that help](turns-that-help.md)
 - [Turns beside appends](turns-beside-appends.md)
 - [Turns for those who return](turns-for-those-who-return.md)
+- [Ending a turn whose writer has left](abandoned-turns.md)
 - [The streaming profile](streaming-profile.md)
 - [Strict, turns, rebase and both, on the same traffic](hot-table-measurements.md)
 
@@ -91,6 +92,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [The compaction job](compaction-job.md)
 - [Upkeep without Spark](upkeep.md)
 - [Upkeep yields to statements](yielding.md)
+- [Minor rounds, and the streaming soak](minor-rounds.md)
 
 ## Ownership and failover
 

@@ -76,7 +76,7 @@ that lands between them fails it. That is the likely cause, and was not confirme
 
 ## An abandoned turn
 
-The aim of a second at most is **missed**, except at snapshot isolation, where a turn holds no append.
+The aim of a second at most is **missed**, except at snapshot isolation, where a turn holds no append. [A later entry](abandoned-turns.md) meets it for writers that clean up.
 
 A stock statement that finds a conflict leaves without a word, and looks like one that is still at work. Its turn held appends for up to 5 s.
 

@@ -34,7 +34,7 @@ All on a shared machine with a load of 50 to 215, on slow storage, so the times 
 
 An idle process holds 146 MB.
 
-**[The soak](../docs/internals/testing.md#the-soak) has not passed yet.** Its one whole run took 16 minutes, with `soak.nap-seconds=40`, at a load of 50 to 100. Spark and Trino then read the model's 290,407 rows, after four kills.
+**[The soak](../docs/internals/testing.md#the-soak) did not pass.** [A later entry](minor-rounds.md) has the causes. Its one whole run took 16 minutes, with `soak.nap-seconds=40`, at a load of 50 to 100. Spark and Trino then read the model's 290,407 rows, after four kills.
 
 | Figure | Minutes 8 to 12 | Minutes 12 to 16 |
 | --- | --- | --- |
@@ -63,4 +63,3 @@ An idle process holds 146 MB.
 
 - Upkeep does not sort, and a merge of sorted files is not sorted.
 - A killed process leaves its uploaded files as orphans, which may hold erased rows until `waybill.managed.orphan-age-ms` has passed.
-- It has no metrics of its own. The catalog's health metrics and their alert show when it falls behind.

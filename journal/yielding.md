@@ -1,5 +1,7 @@
 # Upkeep yields to statements
 
+[Minor rounds](minor-rounds.md) have since cut the files that this leaves.
+
 ## The problem
 
 A MERGE or DELETE fails if a compaction replaces one of its files while it runs. A stock client finds that out by itself, from the table's history, and sends nothing. Beside the Spark job, 0 to 5 of 10 DELETEs landed.
