@@ -51,3 +51,8 @@ So each machine needs less to do: two nodes have slack only below about 2 ms a c
 
 Do twelve 8-core nodes in three zones carry three million tables, 4,000 commits and 60,000 loads a second, through the death of the leader's zone? What does each node, and the leader, pay for being one of twelve?
 One machine holds a million tables at an eighth of those rates, on three nodes that share their cores. The smallest rig that answers adds six machines for the blob service, whose disks must hold 75 GB, and thirteen for the load.
+
+## The third question
+
+Do three secured nodes carry the peak and its faults now, with [fewer threads awake](few-loops.md), [weights by capacity](weights-by-capacity.md) and [earlier refusals](first-seconds.md), and how does 0.5.0 do on the same machines?
+The first rig's machines for blobs and load were short, so this one has four and seven.
