@@ -52,7 +52,89 @@ So each machine needs less to do: two nodes have slack only below about 2 ms a c
 Do twelve 8-core nodes in three zones carry three million tables, 4,000 commits and 60,000 loads a second, through the death of the leader's zone? What does each node, and the leader, pay for being one of twelve?
 One machine holds a million tables at an eighth of those rates, on three nodes that share their cores. The smallest rig that answers adds six machines for the blob service, whose disks must hold 75 GB, and thirteen for the load.
 
+
+**They do not,** on these machines. The hosts took over 10% of some node in every run, so **all are void,** and they took the most when all 31 machines were busy. No checked run broke a promise.
+
+| Build | Tables | Offered: commits; loads | Carried | The nodes' cores | Through the zone's death | Checked |
+| --- | --- | --- | --- | --- | --- | --- |
+| `6fd75a26`, with the new weights | 1.9 million | 4,000; 60,000 | 3,400; 34,000 | 53 | | No |
+| The same | 1.9 million | 4,000; 20,000 | All for 80 s, and then less | 47 | 142,301 gave up | Yes |
+| `3470c385` | 3 million | 2,000; 16,000 | All | 37 | Two gave up, both expiries that another had overtaken | Yes |
+| `a52874fd` | 3 million | 4,000; 60,000 | 3,200; 46,000 | 50 | Eight nodes carried 3,300; 24,000. 3.4 million gave up in the run, nearly all loads | Yes |
+
+The first two ran on the first part of the same tables. Each run followed a set-up or a restart, so the store's compactions and the janitor had a backlog. The generator called the zone's death unseen each time, through a bug of its own that is now mended.
+
+### At half the commits and a quarter of the loads
+
+These are seconds 50 to 75 of the third run. A small write took 30 to 41 ms at the median from a node's machine.
+
+| ms | Typical | Slowest 1% | The limit |
+| --- | --- | --- | --- |
+| Queue | 9 | 142 | 0 |
+| Fetch, which a cold table needs for its last list | 45 | 223 | 25; 150 |
+| Upload | 58 | 210 | 47; 202 |
+| Log | 82 | 198 | 31; 89 |
+| Our client's append, at the node | 210 | 493 | About 115; 280 |
+| A load, at the node | 18 | 143 | 4, for two round trips |
+
+| Of the twelve nodes' 8 cores | Least | Median | Most |
+| --- | --- | --- | --- |
+| Waybill | 2.4 | 2.9 | 4.0 |
+| Taken by the host | 0.1 | 1.2 | 3.2 |
+| Idle | 1.2 | 2.6 | 4.3 |
+
+By the clients' clocks the commits' p99 was about 1.0 s before the death. It was 4.5 s in its first second, about 2.4 s for the next ten, and within 1.5 times from about 25 s on. The zone's return did not show.
+The loads' p99 went from 0.15 s to 6.5 s and came down over 30 s, so both miss their limits. No commit was acknowledged for 738 ms.
+
+### At the whole rate
+
+| Share of a node's CPU, in the last run | % |
+| --- | --- |
+| Loads, apart from HTTP. The scan of an idle table's rows is nearly half of it | 22 |
+| HTTP and TLS | 19 |
+| What every node does for each commit: compaction 10, conditions and applying 9, the log 6, writing 2 | 27 |
+| Commits on their owners, with storage's loop | 11 |
+| The janitor | 4 |
+| Hand-overs between threads, the scheduler, the collector and the rest | 17 |
+
+A node got 3.5 to 5.2 cores, and one to three more stood idle in the gaps. Those that were last had lost up to three cores to their hosts. One machine of load was also full, so the nodes could have served somewhat more.
+
+**What stands in the way** is the cold load. It takes about 0.45 ms here with its HTTP, and eight survivors have about 0.3 for it. Between the first run and the last, [prefix filters and a cheaper janitor](idle-loads.md) gave a third more loads on the same cores.
+The next step is a reply that is stored finished, so that a load is one read and no rendering. That would be a new row for every commit, on every node, and the 27% is already the second problem.
+
+**Set-up** made 2,000 to 3,100 tables a second, so three million take about 20 minutes. Each node's one applier was 70% busy, since a new table's conditions reach RocksDB, and nodes on slow hosts fell 5 s behind.
+A start of all twelve took 11 to 14 s at three million tables, with 9 to 11 GB on each. An earlier one took 16 to 36 s, and we did not find out why. Just after the last check, an idle node used 0.13 to 0.49 cores.
+
+**Found on the way.** Under that set-up, half of the nodes [gave up their tables](weights-by-capacity.md) while the rest were full. With the new rule only a node that had lost over half of its cores did.
+
+**Our mistakes.** The first five minutes ran the old nodes with the new generator, through a slip in copying jars, and we studied a bottleneck that had been removed already.
+We also ran the peak on three of this rig's slowest machines, at `22686f6d`. It was behind from the first second, and we stopped it unchecked.
+
 ## The third question
 
 Do three secured nodes carry the peak and its faults now, with [fewer threads awake](few-loops.md), [weights by capacity](weights-by-capacity.md) and [earlier refusals](first-seconds.md), and how does 0.5.0 do on the same machines?
 The first rig's machines for blobs and load were short, so this one has four and seven.
+
+The nodes again had the three machines that were fastest in a short test. In the run of `b73aa8eb` the hosts took under 10% of each, and a third of two machines for blobs. It is **void** all the same, since we cut the leader off 5 s late. It broke no promise.
+These are its seconds 45 to 70, at 4,044 commits and 11,050 loads a second. A small write took 36 to 41 ms at the median from a node's machine, so storage's own limit was about a third above the one shown.
+
+| A commit's stage at its owner, ms | Typical | Slowest 1% | The limit | The first table |
+| --- | --- | --- | --- | --- |
+| Queue | 1 | 96 | 0 | 1; 331 |
+| Fetch | 2 | 195 | 0 for our client | 2; 383 |
+| Decide | 1 | 4 | | 1; 5 |
+| Upload | 76 | 239 | 47; 202 | 111; 611 |
+| Log | 78 | 166 | 31; 89 | 84; 225 |
+| Reply | 1 | 214 | 0 | 1; 305 |
+| **Our client's append, at the node that received it** | **167** | **473** | **85; 245** | 225; 917 |
+
+| Node | Commits a second | Append: half, 90%, 99% done, ms | Cores: Waybill | Tunnels and kernel | Taken by the host | Idle | Disk busy |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| First | 1,487 | 181; 265; 484 | 3.55 | 1.26 | 0.93 | 2.21 | 23% |
+| Second | 1,250 | 148; 236; 449 | 2.95 | 1.34 | 0.42 | 3.21 | 16% |
+| Third | 1,306 | 167; 241; 468 | 2.84 | 1.14 | 1.18 | 2.77 | 25% |
+
+- **An append takes twice the limit.** The largest gap is in the log, which waits for a round of 15 ms and then for a mark, with a pause of up to 4 ms at each hop. Those are what [made it cheaper](paced-rounds.md).
+- **A commit takes 2.31 ms of CPU,** which is 3.3 times the floor. The last node was last because it had the most work.
+- **Two survivors are about a tenth short.** After the kill, commits paused for 519 ms. The survivors then landed 3,500 to 4,100 a second on 9.7 cores, but refused 6,400 requests a second, nearly all loads.
+  55,456 operations gave up, and the usual p99 was back 68 s after the kill. The freeze came before the backlog had gone, and 299,335 gave up in all. Commits never fell below 2,400 a second in a window of 5 s.
