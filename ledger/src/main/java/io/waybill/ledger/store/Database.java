@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.toSet;
 
 import io.waybill.ledger.UnavailableException;
+import io.waybill.ledger.raft.MachineClock;
 import java.io.File;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -52,7 +53,7 @@ final class Database implements Backend, AutoCloseable {
     private final int[] familyIds;
     private final WriteOptions unlogged = new WriteOptions().setDisableWAL(true);
     private final Reader newest = new Reader(new ReadOptions());
-    private final FlushSchedule flushes = new FlushSchedule(System.nanoTime());
+    private final FlushSchedule flushes = new FlushSchedule(MachineClock.REAL_TIME.nanoTime());
     private volatile boolean scansCancelled;
 
     private Database(Path directory, RocksDB db, List<ColumnFamilyHandle> handles) {
@@ -106,7 +107,7 @@ final class Database implements Backend, AutoCloseable {
         List<Change> byKey = withRangesByKey(compacted);
         try (WriteBatch encoded = WriteBatches.encode(compacted, space -> familyIds[space.ordinal()])) {
             db.write(unlogged, encoded);
-            if (flushes.isDueAfter(encoded.getDataSize(), System.nanoTime())) {
+            if (flushes.isDueAfter(encoded.getDataSize(), MachineClock.REAL_TIME.nanoTime())) {
                 flush(false);
             }
         } catch (RocksDBException e) {
