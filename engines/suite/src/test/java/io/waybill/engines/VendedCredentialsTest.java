@@ -119,7 +119,10 @@ class VendedCredentialsTest extends DelegationScenario {
             }
         }
 
-        assertThat(secrets).doesNotHaveDuplicates().doesNotContainNull();
+        assertThat(secrets).doesNotContainNull();
+        assertThat(secrets.stream().distinct())
+                .as("one for the staged table, and one for each principal, which the nodes share")
+                .containsExactlyElementsOf(secrets.subList(0, 3));
         assertThat(Disks.filesHolding(secrets, site.cluster().dir())).isEmpty();
     }
 
