@@ -99,13 +99,13 @@ The loads' p99 went from 0.15 s to 6.5 s and came down over 30 s, so both miss t
 
 A node got 3.5 to 5.2 cores, and one to three more stood idle in the gaps. Those that were last had lost up to three cores to their hosts. One machine of load was also full, so the nodes could have served somewhat more.
 
-**What stands in the way** is the cold load. It takes about 0.45 ms here with its HTTP, and eight survivors have about 0.3 for it. Between the first run and the last, [prefix filters and a cheaper janitor](idle-loads.md) gave a third more loads on the same cores.
+**What stands in the way** is the cold load. It takes about 0.4 ms here with its HTTP, and eight survivors have about 0.3 for it. Between the first run and the last, [prefix filters and a cheaper janitor](idle-loads.md) gave a third more loads on the same cores.
 The next step is a reply that is stored finished, so that a load is one read and no rendering. That would be a new row for every commit, on every node, and the 27% is already the second problem.
 
 **Set-up** made 2,000 to 3,100 tables a second, so three million take about 20 minutes. Each node's one applier was 70% busy, since a new table's conditions reach RocksDB, and nodes on slow hosts fell 5 s behind.
 A start of all twelve took 11 to 14 s at three million tables, with 9 to 11 GB on each. An earlier one took 16 to 36 s, and we did not find out why. Just after the last check, an idle node used 0.13 to 0.49 cores.
 
-**Found on the way.** Under that set-up, half of the nodes [gave up their tables](weights-by-capacity.md) while the rest were full. With the new rule only a node that had lost over half of its cores did.
+**Found on the way.** Under that set-up, half of the nodes [gave up their tables](weights-by-capacity.md) while the rest were full. With the new rule, our one look under the whole load showed weights of 37 to 100.
 
 **Our mistakes.** The first five minutes ran the old nodes with the new generator, through a slip in copying jars, and we studied a bottleneck that had been removed already.
 We also ran the peak on three of this rig's slowest machines, at `22686f6d`. It was behind from the first second, and we stopped it unchecked.
