@@ -158,6 +158,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [Manifests that other readers understand](other-readers.md)
 - [Never worse than a plain catalog](other-writers.md)
 - [Odd requests, judged by two libraries](odd-requests.md)
+- [Planning scans, though the request hides what they are for](scan-planning.md)
 - [Names in URLs](names-in-urls.md)
 - [Views, and what Iceberg's suites found](views-and-conformance.md)
 - [Reading the commit path against the specs](spec-review.md)

@@ -38,6 +38,7 @@ import io.waybill.catalog.owner.Pipeline;
 import io.waybill.catalog.quotas.QuotaMarks;
 import io.waybill.catalog.tables.HistoryReads;
 import io.waybill.catalog.tables.JointLoad;
+import io.waybill.catalog.tables.Plans;
 import io.waybill.catalog.tables.TableReads;
 import io.waybill.catalog.tables.TableWrites;
 import io.waybill.catalog.turns.Turns;
@@ -127,6 +128,7 @@ public final class Catalog {
     private final TableReads reads;
     private final Views views;
     private final HistoryReads history;
+    private final Plans plans;
     private final Janitor janitor;
     private final Leases leases;
     private final UpkeepRequests upkeep;
@@ -191,6 +193,12 @@ public final class Catalog {
         this.forks = new ForkWatch(ledger, sources);
         this.reads = new TableReads(ledger, pipeline, turns, warehouse, checks, mirrors);
         this.history = new HistoryReads(ledger, checks);
+        this.plans = new Plans(
+                ledger,
+                reads,
+                manifests,
+                settings.cacheBytes() / 8,
+                body -> Body.parse(body).require());
         this.views = new Views(ledger, warehouse, platform.random());
         this.leases = new Leases(platform);
         this.upkeep = new UpkeepRequests(ledger, leases, new Waits(platform));
@@ -220,6 +228,8 @@ public final class Catalog {
                     request.table();
                 case SHOW_UPKEEP, LEASE_UPKEEP, RELEASE_UPKEEP, PAUSE_UPKEEP, ERASE_ROWS ->
                     FormatLevel.inForce(ledger.rows()).hasUpkeep() ? request.table() : null;
+                case PLAN_SCAN, FETCH_SCAN_TASKS ->
+                    FormatLevel.inForce(ledger.rows()).forwardsPlans() ? request.table() : null;
                 case CREATE_TABLE, REGISTER_TABLE ->
                     TableIdentifier.of(
                             request.namespace(), peek(request, "/name").asText());
@@ -248,6 +258,7 @@ public final class Catalog {
             Reply reply = table == null
                             || table.equals(Ownership.TRANSACTIONS)
                             || request.operation().isOfUpkeep()
+                            || request.operation().isOfPlan()
                     ? serve(request)
                     : leases.watch(table, request, () -> lender.serve(table, request, () -> serve(request)));
             return request.relayed() ? reply : Irrevocable.onceArchived(reply, ledger);
@@ -355,6 +366,10 @@ public final class Catalog {
             case LOAD_TABLE -> reads.load(request);
             case LOAD_CHANGES -> reads.changes(request);
             case LOAD_HISTORY -> history.page(request);
+            case PLAN_SCAN -> plans.plan(request);
+            case FETCH_SCAN_TASKS -> plans.fetchTasks(request);
+            case FETCH_PLAN -> plans.fetchResult(request);
+            case CANCEL_PLAN -> plans.cancel(request);
             case TABLE_EXISTS -> reads.exists(request);
             case LOAD_TABLES ->
                 new JointLoad(ledger, pipeline, checks, reads)

@@ -49,7 +49,11 @@ public enum Operation {
     CHECK_SOURCE(false),
     FORGET_SOURCE(true),
     READ_METADATA_FILE(false),
-    PUBLISH(true);
+    PUBLISH(true),
+    PLAN_SCAN(false),
+    FETCH_SCAN_TASKS(false),
+    FETCH_PLAN(false),
+    CANCEL_PLAN(false);
 
     private final boolean mutates;
 
@@ -60,6 +64,11 @@ public enum Operation {
     /** Whether it concerns what a table's owner remembers of its upkeep, which stays there while the table is lent. */
     boolean isOfUpkeep() {
         return this == SHOW_UPKEEP || this == LEASE_UPKEEP || this == RELEASE_UPKEEP || this == PAUSE_UPKEEP;
+    }
+
+    /** Whether it belongs to the planning of a scan. Its table's owner has the index, and keeps it while the table is lent. */
+    public boolean isOfPlan() {
+        return this == PLAN_SCAN || this == FETCH_SCAN_TASKS || this == FETCH_PLAN || this == CANCEL_PLAN;
     }
 
     /** Whether it is decided under an idempotency key. */

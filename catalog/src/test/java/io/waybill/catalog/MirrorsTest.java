@@ -163,6 +163,11 @@ class MirrorsTest {
     }
 
     @Test
+    void aMirrorIsNotPlanned() {
+        assertThat(text(catalog.send(Operation.PLAN_SCAN, "t", "{}"))).contains("\"code\":422", "mirrors a table");
+    }
+
+    @Test
     void aLoadGets503WhileTheSourceIsSilentAndNeverAnEarlierVersion() {
         assertThat(load(Map.of()).status()).isEqualTo(200);
         source.once("look", () -> {

@@ -35,6 +35,9 @@ public final class Headers {
     /** Request: the caller's span, as W3C Trace Context names it. */
     public static final String TRACEPARENT = "traceparent";
 
+    /** Request: what a reader does with a scan's plan: {@code standard}, {@code engine} or {@code queries}. */
+    public static final String PLAN_FOR = "Waybill-Plan-For";
+
     /** Reply: the snapshot that the original commit added. */
     public static final String SNAPSHOT_ID = "Waybill-Snapshot-Id";
 

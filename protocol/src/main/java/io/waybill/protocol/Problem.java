@@ -32,7 +32,10 @@ public enum Problem {
     /** The request was not applied, and the catalog cannot tell whether its work or its files are in the table. */
     CANNOT_TELL(422, "CannotTellException"),
     /** The events after a cursor can no longer all be had. Only reads get it, so no key record holds it. */
-    CURSOR_EXPIRED(410, "CursorExpiredException");
+    CURSOR_EXPIRED(410, "CursorExpiredException"),
+    /** Only reads get this and the next. */
+    NO_SUCH_PLAN_ID(404, "NoSuchPlanIdException"),
+    NO_SUCH_PLAN_TASK(404, "NoSuchPlanTaskException");
 
     private final int status;
     private final String type;

@@ -14,6 +14,7 @@ import io.waybill.tables.Refusal;
 import io.waybill.tables.commit.register.Import;
 import io.waybill.tables.gzip.Segment;
 import io.waybill.tables.memory.Reservation;
+import io.waybill.tables.memory.Weighed;
 import io.waybill.tables.state.CheckedProperties;
 import io.waybill.tables.state.Definition.Placement;
 import io.waybill.tables.state.ListKind;
@@ -32,7 +33,8 @@ import org.apache.iceberg.util.JsonUtil;
  *
  * @param outline what Waybill's clients get beside the metadata
  */
-record SourceFile(String location, String token, Placement placement, Segment metadata, String outline) {
+record SourceFile(String location, String token, Placement placement, Segment metadata, String outline)
+        implements Weighed {
     private static final ShownProperties SHOWN = ShownProperties.NO_GC.with(Mirrors.PROPERTY, "true");
     private static final String NO_DELETES = "\"config\":" + JsonUtil.mapper().valueToTree(Managed.CLIENT_CONFIG) + ",";
 
@@ -75,7 +77,8 @@ record SourceFile(String location, String token, Placement placement, Segment me
                 fields.substring(1, fields.length() - 1) + ",");
     }
 
-    long weight() {
+    @Override
+    public long weight() {
         return 2048L + metadata.size() + 2L * outline.length();
     }
 

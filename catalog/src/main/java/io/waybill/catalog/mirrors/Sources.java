@@ -46,7 +46,7 @@ public final class Sources {
         this.ledger = ledger;
         this.warehouse = warehouse;
         this.opener = opener;
-        this.files = warehouse.caches().weighed("mirrored files", cacheBytes, SourceFile::weight);
+        this.files = warehouse.caches().forReaders(cacheBytes);
     }
 
     Source of(Mirror mirror) {

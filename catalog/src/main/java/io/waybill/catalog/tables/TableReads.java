@@ -64,6 +64,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.LongPredicate;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
@@ -429,6 +430,15 @@ public final class TableReads {
             }
             TableState table = newest(request.table(), naming, withFile);
             return table == null ? null : render.apply(ledger.rows(), table);
+        });
+    }
+
+    /** What a function makes of a table's newest version, which takes no turn. It is asked again if it gives null. */
+    <T> T inNewest(Request request, Function<TableState, @Nullable T> reader) {
+        Loads.awaitReadIndex(ledger);
+        return pipeline.untilDecided(() -> {
+            TableState table = newest(request.table(), Naming.of(ledger.rows(), request.table()), false);
+            return table == null ? null : reader.apply(table);
         });
     }
 

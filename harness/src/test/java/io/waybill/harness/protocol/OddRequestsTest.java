@@ -68,7 +68,7 @@ class OddRequestsTest {
     private static final int FIRST = Integer.getInteger("first", 0);
     private static final int ROUNDS = Integer.getInteger("rounds", 150);
     private static final int TRIES = 30;
-    private static final Pattern VARIABLE = Pattern.compile("\\{(\\w+)}");
+    private static final Pattern VARIABLE = Pattern.compile("\\{([\\w-]+)}");
 
     private static final List<String> UNLISTED = List.of(
             "GET /v1/config",

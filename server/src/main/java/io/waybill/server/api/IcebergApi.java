@@ -11,6 +11,7 @@ import io.waybill.catalog.Deadline;
 import io.waybill.catalog.Operation;
 import io.waybill.catalog.Reply;
 import io.waybill.catalog.Request;
+import io.waybill.catalog.tables.Plans;
 import io.waybill.ledger.Ledger;
 import io.waybill.protocol.Headers;
 import io.waybill.protocol.Problem;
@@ -72,6 +73,10 @@ public final class IcebergApi {
             route("POST " + TABLE + "/append", Operation.APPEND),
             route("GET " + TABLE + "/changes", Operation.LOAD_CHANGES),
             route("GET " + TABLE + "/history", Operation.LOAD_HISTORY),
+            route("POST " + TABLE + "/plan", Operation.PLAN_SCAN),
+            route("GET " + TABLE + "/plan/{plan}", Operation.FETCH_PLAN),
+            route("DELETE " + TABLE + "/plan/{plan}", Operation.CANCEL_PLAN),
+            route("POST " + TABLE + "/tasks", Operation.FETCH_SCAN_TASKS),
             route("POST " + TABLE + "/unregister", Operation.UNREGISTER_TABLE),
             route("POST " + TABLE + "/undrop", Operation.UNDROP_TABLE),
             route("POST " + TABLE + "/accept", Operation.ACCEPT_TABLE),
@@ -169,7 +174,8 @@ public final class IcebergApi {
         Stream.concat(
                         endpoints.stream().map(route -> route.method() + " " + route.path()),
                         delegation == null ? Stream.empty() : delegation.endpoints().stream())
-                .forEach(endpoint -> listed.add(endpoint.replace("/v1/", "/v1/{prefix}/")));
+                .forEach(endpoint ->
+                        listed.add(endpoint.replace("/v1/", "/v1/{prefix}/").replace("{plan}", "{plan-id}")));
         return Reply.json(config).with("Cache-Control", "no-store");
     }
 
@@ -225,6 +231,9 @@ public final class IcebergApi {
             if (value != null) {
                 parameters.put(passed.getValue(), value);
             }
+        }
+        if (operation.isOfPlan()) {
+            parameters.compute(Plans.PLAN_FOR, (_, _) -> call.header(Headers.PLAN_FOR));
         }
         String library = ClientLibrary.of(call.headers());
         if (library != null) {

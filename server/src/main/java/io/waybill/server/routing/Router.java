@@ -63,6 +63,10 @@ public final class Router {
 
     public CompletableFuture<Reply> route(Request request) {
         TableIdentifier table = routeOf.apply(request);
+        if (table == null && request.operation().isOfPlan()) {
+            // Even if this node is not live, since another may run a release that lacks the operation.
+            return liveness.received.add(scheduler.serve(request));
+        }
         Supplier<CompletableFuture<Reply>> atOwner = () -> route(request, table, liveness.live(), true);
         Request here = table != null && mayStandIn(request, table) ? withoutOwner.apply(request) : null;
         return liveness.received.add(

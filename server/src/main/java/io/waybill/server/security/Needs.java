@@ -69,6 +69,7 @@ final class Needs {
             case LOAD_NAMESPACE, NAMESPACE_EXISTS, LIST_TABLES, LIST_VIEWS -> List.of(need(NONE, path));
             case LOAD_TABLE, LOAD_CHANGES, LOAD_HISTORY, TABLE_EXISTS, LOAD_VIEW, VIEW_EXISTS ->
                 List.of(need(READ, path));
+            case PLAN_SCAN, FETCH_SCAN_TASKS, FETCH_PLAN, CANCEL_PLAN -> List.of(need(READ, path));
             case COMMIT_TABLE, APPEND, REPLACE_VIEW -> List.of(need(WRITE, path));
             case SHOW_UPKEEP, SHOW_ERASURE -> List.of(need(READ, path));
             case LEASE_UPKEEP, RELEASE_UPKEEP, PAUSE_UPKEEP, ERASE_ROWS -> List.of(need(WRITE, path));

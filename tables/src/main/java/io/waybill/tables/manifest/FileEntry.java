@@ -345,7 +345,7 @@ public final class FileEntry {
     }
 
     /** Whether its manifest writes fixed values as Iceberg's Java library does, or has none. */
-    boolean fixedHasLength() {
+    public boolean fixedHasLength() {
         return fixedHasLength;
     }
 

@@ -56,6 +56,11 @@ public final class SharedCaches {
         return of(name, () -> new ClockCache<>(maxWeight, weigher));
     }
 
+    /** One cache for all that is kept only for readers, so that it never pushes out what commits need. Each use has its own type of key. */
+    public <K, V extends Weighed> Part<K, V> forReaders(long maxWeight) {
+        return weighed("for readers", maxWeight, Weighed::weight);
+    }
+
     public <K, V> Part<K, V> counted(String name, long maxEntries) {
         return weighed(name, maxEntries, _ -> 1);
     }

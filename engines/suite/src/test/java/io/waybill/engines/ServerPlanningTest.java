@@ -1,0 +1,89 @@
+package io.waybill.engines;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Real clients that ask the catalog to plan their scans. */
+class ServerPlanningTest {
+    private static final String ROWS =
+            "SELECT id, id % 3 AS part, CAST(id AS DECIMAL(9, 2)) AS price, timestamp_seconds(id) AS at FROM range(0, 20000, 1, 1)";
+
+    @Test
+    void sparkReadsAndRewritesTheRowsThatItWouldByItself() throws IOException {
+        Site site = Site.shared(Site.Backend.BLOB_SERVICE);
+        Map<String, String> catalogs = new HashMap<>(Map.of("waybill.scan-planning-mode", "server"));
+        for (String name : List.of("plain", "engine", "queries", "unknown")) {
+            catalogs.put(name, "org.apache.iceberg.spark.SparkCatalog");
+            catalogs.put(name + ".type", "rest");
+            catalogs.put(name + ".uri", site.stockUri().toString());
+            catalogs.put(name + ".cache-enabled", "false");
+            catalogs.put(name + ".scan-planning-mode", name.equals("plain") ? "client" : "server");
+            site.storage().forEach((key, value) -> catalogs.put(name + "." + key, value));
+        }
+        List.of("engine", "queries").forEach(use -> catalogs.put(use + ".header.Waybill-Plan-For", use));
+        try (Engine spark = Engine.sparkWithCatalogs(site, catalogs)) {
+            spark.run("CREATE NAMESPACE planned");
+            // A residual filter skips whole row groups, so the files need many.
+            spark.run(
+                    "CREATE TABLE planned.two PARTITIONED BY (part) TBLPROPERTIES ('write.parquet.row-group-size-bytes' = '1000',"
+                            + " 'write.delete.mode' = 'merge-on-read') AS " + ROWS);
+            spark.run("DELETE FROM engine.planned.two WHERE id IN (5, 19000)");
+            spark.run("UPDATE engine.planned.two SET price = 0 WHERE id = 7");
+            spark.run("UPDATE waybill.planned.two SET price = 0 WHERE id = 8");
+            spark.run(
+                    "CALL engine.system.rewrite_data_files(table => 'planned.two', where => 'id = 9', options => map('rewrite-all', 'true'))");
+            spark.run("DELETE FROM engine.planned.two WHERE id = 11");
+            assertThat(spark.value("SELECT count(*), count_if(price = 0) FROM plain.planned.two"))
+                    .isEqualTo("19997|3");
+            assertSameRows(spark, "engine", "two");
+            assertThatThrownBy(() -> spark.run("UPDATE unknown.planned.two SET price = 0 WHERE id = 12"))
+                    .hasMessageContaining("Waybill-Plan-For=engine");
+
+            spark.run("CREATE TABLE planned.three PARTITIONED BY (part) TBLPROPERTIES ('format-version' = '3',"
+                    + " 'write.delete.mode' = 'merge-on-read') AS " + ROWS);
+            spark.run("DELETE FROM planned.three WHERE id IN (5, 19000)");
+            assertSameRows(spark, "queries", "three");
+            assertThat(spark.value("SELECT sum(_row_id * id) FROM queries.planned.three"))
+                    .isEqualTo(spark.value("SELECT sum(_row_id * id) FROM plain.planned.three"));
+            assertThatThrownBy(() -> spark.run("UPDATE queries.planned.three SET price = 0 WHERE id = 7"))
+                    .hasMessageContaining("cannot carry the sequence numbers");
+        }
+    }
+
+    @Test
+    void pyIcebergReadsAndCountsTheRowsThatMatch() throws IOException {
+        Site site = Site.shared(Site.Backend.BLOB_SERVICE);
+        try (Engine python = Engine.python(site, Client.STOCK, Map.of("rest-scan-planning-enabled", "true"))) {
+            assertThat(python.run("""
+                    import datetime
+                    import pyarrow as pa
+                    days = [datetime.date(2026, 1, 1 + i % 28) for i in range(100)]
+                    rows = pa.table({"id": range(100), "part": [str(i % 4) for i in range(100)], "day": days})
+                    catalog.create_namespace("planned_python")
+                    table = catalog.create_table("planned_python.t", rows.schema)
+                    table.update_spec().add_identity("part").commit()
+                    table.append(rows)
+                    print(catalog.supports_server_side_planning())
+                    for where in ["true", "id < 10", "part = '1'", "part = '1' and id in (1, 2, 5)", "day = '2026-01-02'"]:
+                        scan = table.scan(where)
+                        print(scan.count(), scan.to_arrow().num_rows)
+                    """)).containsExactly("True", "100 100", "10 10", "25 25", "2 2", "4 4");
+        }
+    }
+
+    private static void assertSameRows(Engine spark, String catalog, String table) {
+        for (String where :
+                List.of("true", "part = 1", "id < 20", "price > 19990.5", "at < timestamp_seconds(50) AND part <> 2")) {
+            String query = "SELECT count(*), min(id), sum(id), sum(price) FROM %s.planned." + table + " WHERE " + where;
+            assertThat(spark.value(query.replace("%s", catalog)))
+                    .as(where)
+                    .isEqualTo(spark.value(query.replace("%s", "plain")));
+        }
+    }
+}

@@ -1,0 +1,260 @@
+package io.waybill.tables.scan;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.waybill.protocol.Problem;
+import io.waybill.tables.Refusal;
+import io.waybill.tables.manifest.Manifest;
+import io.waybill.tables.state.Definition;
+import io.waybill.tables.state.SnapshotInfo;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.StructLike;
+import org.apache.iceberg.expressions.Binder;
+import org.apache.iceberg.expressions.Evaluator;
+import org.apache.iceberg.expressions.Expression;
+import org.apache.iceberg.expressions.ExpressionVisitors;
+import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.expressions.InclusiveMetricsEvaluator;
+import org.apache.iceberg.expressions.ManifestEvaluator;
+import org.apache.iceberg.expressions.Projections;
+import org.apache.iceberg.expressions.ResidualEvaluator;
+import org.apache.iceberg.expressions.UnboundPredicate;
+import org.apache.iceberg.rest.requests.PlanTableScanRequest;
+import org.apache.iceberg.rest.requests.PlanTableScanRequestParser;
+import org.apache.iceberg.types.Type.TypeID;
+import org.apache.iceberg.types.Types.NestedField;
+import org.jspecify.annotations.Nullable;
+
+/** What a reader asks for, bound to one of the table's schemas. It belongs to one thread. */
+public final class Scan {
+    private static final int MAX_FILTER_LENGTH = 256 << 10;
+
+    /** Clients write these types' literals in ways that cannot be told apart: as text or in hex, in micro- or nanoseconds. */
+    private static final Set<TypeID> AMBIGUOUS = Set.of(TypeID.BINARY, TypeID.FIXED, TypeID.TIMESTAMP_NANO);
+
+    private final Definition table;
+    private final Asked asked;
+    private final Schema schema;
+    private final InclusiveMetricsEvaluator statistics;
+    private final Set<Integer> wantedStatistics = new HashSet<>();
+    private final Map<Integer, ForSpec> specs = new HashMap<>();
+
+    private record ForSpec(ManifestEvaluator manifests, Evaluator partitions, ResidualEvaluator residuals) {}
+
+    /**
+     * A request before its names are looked up.
+     *
+     * @param json as much of it as later pages need
+     * @param filterJson as it was sent
+     */
+    public record Asked(PlanTableScanRequest request, Reader reader, ObjectNode json, String filterJson) {
+        public static Asked parse(JsonNode body, Reader reader) {
+            String filter = body.has("filter") ? body.get("filter").toString() : "true";
+            if (filter.length() > MAX_FILTER_LENGTH) {
+                throw new Refusal(Problem.TOO_LARGE, "A plan's filter may have " + (MAX_FILTER_LENGTH >> 10) + " KB");
+            }
+            PlanTableScanRequest request = Refusal.ifInvalid(() -> PlanTableScanRequestParser.fromJson(body));
+            if (request.startSnapshotId() != null || request.endSnapshotId() != null) {
+                throw unservable("it is incremental");
+            }
+            ObjectNode kept = ((ObjectNode) body).objectNode().setAll((ObjectNode) body);
+            return new Asked(request, reader, kept.retain("filter", "case-sensitive", "stats-fields"), filter);
+        }
+
+        Expression filter() {
+            return request.filter() == null ? Expressions.alwaysTrue() : request.filter();
+        }
+
+        @Nullable
+        NestedField find(Schema schema, String name) {
+            return request.caseSensitive() ? schema.findField(name) : schema.caseInsensitiveFindField(name);
+        }
+
+        List<String> statisticsFields() {
+            return request.statsFields() == null ? List.of() : request.statsFields();
+        }
+
+        /** The filter's predicates. */
+        Stream<UnboundPredicate<?>> predicates() {
+            Stream.Builder<UnboundPredicate<?>> found = Stream.builder();
+            ExpressionVisitors.visit(filter(), new ExpressionVisitors.ExpressionVisitor<Boolean>() {
+                @Override
+                public <T> Boolean predicate(UnboundPredicate<T> predicate) {
+                    found.add(predicate);
+                    return true;
+                }
+            });
+            return found.build();
+        }
+
+        /**
+         * A client that asks for a snapshot's schema still takes the table's if the snapshot is the newest that it knows, and
+         * the request does not show that. So either will do, unless they disagree about a name.
+         */
+        public Schema schemaFor(Definition table, @Nullable SnapshotInfo snapshot) {
+            Schema current = table.metadata().schema();
+            Schema earlier = request.useSnapshotSchema() && snapshot != null && snapshot.schemaId() != null
+                    ? table.schema(snapshot.schemaId())
+                    : null;
+            return earlier == null ? current : Refusal.ifInvalid(() -> choose(current, earlier));
+        }
+
+        private Schema choose(Schema current, Schema earlier) {
+            List<String> names = Stream.concat(predicates().map(it -> it.ref().name()), statisticsFields().stream())
+                    .toList();
+            for (String name : names) {
+                NestedField now = find(current, name);
+                NestedField then = find(earlier, name);
+                if (now == null || then == null) {
+                    continue;
+                }
+                if (now.fieldId() != then.fieldId()) {
+                    throw unservable(name + " is another column now than it was in the snapshot");
+                }
+                // The literal 0.1 is another number as a float than as a double.
+                if (then.type().typeId() == TypeID.FLOAT && now.type().typeId() == TypeID.DOUBLE) {
+                    throw unservable(name + " was a float in the snapshot, and is a double now");
+                }
+            }
+            // The earlier goes first, since a column that is required now may have had nulls.
+            return names.stream().allMatch(name -> find(earlier, name) != null) ? earlier : current;
+        }
+    }
+
+    /** A partition's values in the types that they had before their columns were widened, if an evaluator asks for those. */
+    private record Narrowed(StructLike values) implements StructLike {
+        @Override
+        public int size() {
+            return values.size();
+        }
+
+        @Override
+        public <T> T get(int position, Class<T> type) {
+            Object value = values.get(position, Object.class);
+            if (value instanceof Long wide && type == Integer.class) {
+                return type.cast(Math.toIntExact(wide));
+            }
+            return value instanceof Double wide && type == Float.class
+                    ? type.cast(wide.floatValue())
+                    : type.cast(value);
+        }
+
+        @Override
+        public <T> void set(int position, T value) {
+            throw new UnsupportedOperationException();
+        }
+    }
+
+    private Scan(Definition table, Asked asked, Schema schema) {
+        this.table = table;
+        this.asked = asked;
+        this.schema = schema;
+        Expression bound = Binder.bind(schema.asStruct(), asked.filter(), asked.request.caseSensitive());
+        List<String> selected = asked.request.select();
+        asked.reader.requireServable(
+                table.formatVersion(),
+                bound.op() != Expression.Operation.TRUE,
+                selected == null ? List.of() : selected);
+        this.statistics = new InclusiveMetricsEvaluator(schema, asked.filter(), asked.request.caseSensitive());
+        asked.predicates().filter(it -> it.literals() != null).forEach(predicate -> {
+            NestedField column = column(predicate.ref().name());
+            if (AMBIGUOUS.contains(column.type().typeId())) {
+                throw unservable("clients differ in how they send values for " + column);
+            }
+        });
+        asked.statisticsFields()
+                .forEach(name -> wantedStatistics.add(column(name).fieldId()));
+    }
+
+    public static Scan of(Definition table, Asked asked, Schema schema) {
+        return Refusal.ifInvalid(() -> new Scan(table, asked, schema));
+    }
+
+    public static Refusal unservable(String why) {
+        return Refusal.badRequest("Plan this scan on the client (scan-planning-mode=client), since " + why);
+    }
+
+    public Asked asked() {
+        return asked;
+    }
+
+    public int schemaId() {
+        return schema.schemaId();
+    }
+
+    Definition table() {
+        return table;
+    }
+
+    /** About how long {@link #mayMatch(DataFile)} takes. */
+    long nanosPerFile() {
+        return 100 + 2L * asked.filterJson.length();
+    }
+
+    boolean mayMatch(Manifest manifest) {
+        return manifest.hasLiveFiles()
+                && forSpec(manifest.partitionSpecId()).manifests.eval(manifest);
+    }
+
+    boolean mayMatch(DataFile file) {
+        return forSpec(file.specId()).partitions.eval(new Narrowed(file.partition())) && statistics.eval(file);
+    }
+
+    /** JSON. It is the filter as it was sent, or none of it, since a client is sure to read only literals that it wrote. */
+    String residualFor(DataFile file) {
+        return asked.reader.takesResiduals()
+                        && forSpec(file.specId())
+                                        .residuals
+                                        .residualFor(new Narrowed(file.partition()))
+                                        .op()
+                                != Expression.Operation.TRUE
+                ? asked.filterJson
+                : "true";
+    }
+
+    DataFile withWantedStatistics(DataFile file) {
+        return wantedStatistics.isEmpty() ? file.copyWithoutStats() : file.copyWithStats(wantedStatistics);
+    }
+
+    private NestedField column(String name) {
+        NestedField column = asked.find(schema, name);
+        if (column == null) {
+            throw Refusal.badRequest("The table has no column " + name);
+        }
+        return column;
+    }
+
+    /** Files are read and sent by the table's own specs, as the client parses them, and only the names are the scan's. */
+    private ForSpec forSpec(int specId) {
+        return specs.computeIfAbsent(specId, _ -> {
+            PartitionSpec own = table.metadata().spec(specId);
+            if (own == null) {
+                throw unservable("the table no longer has partition spec " + specId);
+            }
+            PartitionSpec spec = schemaId() == own.schema().schemaId()
+                    ? own
+                    : own.toUnbound().bind(schema, true);
+            boolean caseSensitive = asked.request.caseSensitive();
+            Expression projected = Projections.inclusive(spec, caseSensitive).project(asked.filter());
+            if (projected.op() != Expression.Operation.TRUE
+                    && own.fields().stream()
+                            .anyMatch(it -> !it.transform().isVoid()
+                                    && own.schema().findType(it.sourceId()) == null
+                                    && schema.findType(it.sourceId()) != null)) {
+                throw unservable("a column of partition spec " + specId + " has been dropped since the snapshot");
+            }
+            return new ForSpec(
+                    ManifestEvaluator.forPartitionFilter(projected, spec, caseSensitive),
+                    new Evaluator(spec.partitionType(), projected, caseSensitive),
+                    ResidualEvaluator.of(spec, asked.filter(), caseSensitive));
+        });
+    }
+}
