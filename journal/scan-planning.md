@@ -66,3 +66,8 @@ small misses most of the time.
 
 Those objects take kilobytes a file, so a million files need gigabytes, and the default cache holds far fewer. Bounds packed by column would take tens of bytes for each column, and would let a
 plan skip whole manifests. A manifest that is larger than the cache is read again for each page, and so are deletes that are. We did not measure a million files, nor commits' latency beside plans.
+
+## Holding a client to its word
+
+As first built, a wrong header did silent harm: `standard` on Spark lost rows, and a compaction under `queries` lost format 3's lineage. No plan can show either.
+But Iceberg sends a catalog's headers with every request, so the commit that would do the harm carries the header too, and is refused.

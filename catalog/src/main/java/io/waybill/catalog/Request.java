@@ -35,6 +35,9 @@ public record Request(
     /** The parameter that holds the warehouse's prefix. The first warehouse's requests lack it, as those of 0.5.0 do. */
     public static final String PREFIX = "prefix";
 
+    /** The parameter that holds the header {@code Waybill-Plan-For}. */
+    public static final String PLAN_FOR = "plan-for";
+
     public Request(
             Operation operation,
             Namespace namespace,
@@ -57,7 +60,11 @@ public record Request(
     }
 
     public Sender sender() {
-        return new Sender(parameters.getOrDefault("library", ""), caller.key() != null, flag("sees-all-history"));
+        return new Sender(
+                parameters.getOrDefault("library", ""),
+                caller.key() != null,
+                flag("sees-all-history"),
+                parameters.get(PLAN_FOR));
     }
 
     /** The location that the client has as its warehouse, unless that is the first. */

@@ -30,9 +30,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The REST protocol's planning of scans. A plan is complete in its first reply, which has a {@link PlanTask} for each later page. */
 public final class Plans {
-    /** The parameter that holds the header {@code Waybill-Plan-For}. */
-    public static final String PLAN_FOR = "plan-for";
-
     /** The protocol requires an id, though no plan has anything to poll for or to cancel. */
     private static final String COMPLETED = "\"status\":\"completed\",\"plan-id\":\"completed\",";
 
@@ -138,6 +135,6 @@ public final class Plans {
     }
 
     private static Reader readerOf(Request request) {
-        return Reader.of(request.sender(), request.parameters().get(PLAN_FOR));
+        return Reader.of(request.sender());
     }
 }

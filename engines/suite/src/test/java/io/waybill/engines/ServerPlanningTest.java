@@ -18,7 +18,7 @@ class ServerPlanningTest {
     void sparkReadsAndRewritesTheRowsThatItWouldByItself() throws IOException {
         Site site = Site.shared(Site.Backend.BLOB_SERVICE);
         Map<String, String> catalogs = new HashMap<>(Map.of("waybill.scan-planning-mode", "server"));
-        for (String name : List.of("plain", "engine", "queries", "unknown")) {
+        for (String name : List.of("plain", "engine", "queries", "standard", "unknown")) {
             catalogs.put(name, "org.apache.iceberg.spark.SparkCatalog");
             catalogs.put(name + ".type", "rest");
             catalogs.put(name + ".uri", site.stockUri().toString());
@@ -26,7 +26,7 @@ class ServerPlanningTest {
             catalogs.put(name + ".scan-planning-mode", name.equals("plain") ? "client" : "server");
             site.storage().forEach((key, value) -> catalogs.put(name + "." + key, value));
         }
-        List.of("engine", "queries").forEach(use -> catalogs.put(use + ".header.Waybill-Plan-For", use));
+        List.of("engine", "queries", "standard").forEach(use -> catalogs.put(use + ".header.Waybill-Plan-For", use));
         try (Engine spark = Engine.sparkWithCatalogs(site, catalogs)) {
             spark.run("CREATE NAMESPACE planned");
             // A residual filter skips whole row groups, so the files need many.
@@ -44,6 +44,8 @@ class ServerPlanningTest {
             assertSameRows(spark, "engine", "two");
             assertThatThrownBy(() -> spark.run("UPDATE unknown.planned.two SET price = 0 WHERE id = 12"))
                     .hasMessageContaining("Waybill-Plan-For=engine");
+            assertThatThrownBy(() -> spark.run("UPDATE standard.planned.two SET price = 0 WHERE id = 12"))
+                    .hasMessageContaining("may have lost rows");
 
             spark.run("CREATE TABLE planned.three PARTITIONED BY (part) TBLPROPERTIES ('format-version' = '3',"
                     + " 'write.delete.mode' = 'merge-on-read') AS " + ROWS);
@@ -53,6 +55,10 @@ class ServerPlanningTest {
                     .isEqualTo(spark.value("SELECT sum(_row_id * id) FROM plain.planned.three"));
             assertThatThrownBy(() -> spark.run("UPDATE queries.planned.three SET price = 0 WHERE id = 7"))
                     .hasMessageContaining("cannot carry the sequence numbers");
+            assertThatThrownBy(
+                            () -> spark.run(
+                                    "CALL queries.system.rewrite_data_files(table => 'planned.three', options => map('rewrite-all', 'true'))"))
+                    .hasMessageContaining("may have lost their row lineage");
         }
     }
 

@@ -11,7 +11,6 @@ import io.waybill.catalog.Deadline;
 import io.waybill.catalog.Operation;
 import io.waybill.catalog.Reply;
 import io.waybill.catalog.Request;
-import io.waybill.catalog.tables.Plans;
 import io.waybill.ledger.Ledger;
 import io.waybill.protocol.Headers;
 import io.waybill.protocol.Problem;
@@ -47,6 +46,7 @@ public final class IcebergApi {
     private static final List<Map.Entry<CharSequence, String>> PASSED_ON = List.of(
             Map.entry(HttpHeaders.IF_NONE_MATCH, "if-none-match"),
             Map.entry(HttpHeaders.createOptimized(Headers.TRACEPARENT), Headers.TRACEPARENT),
+            Map.entry(HttpHeaders.createOptimized(Headers.PLAN_FOR), Request.PLAN_FOR),
             Map.entry(HttpHeaders.createOptimized(Headers.HELD), "held"),
             Map.entry(HttpHeaders.createOptimized(Headers.INTENT), "intent"),
             Map.entry(HttpHeaders.createOptimized(Headers.TIMEOUT), Deadline.TIMEOUT),
@@ -231,9 +231,6 @@ public final class IcebergApi {
             if (value != null) {
                 parameters.put(passed.getValue(), value);
             }
-        }
-        if (operation.isOfPlan()) {
-            parameters.compute(Plans.PLAN_FOR, (_, _) -> call.header(Headers.PLAN_FOR));
         }
         String library = ClientLibrary.of(call.headers());
         if (library != null) {

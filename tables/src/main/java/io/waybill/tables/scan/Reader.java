@@ -4,6 +4,7 @@ import io.waybill.protocol.Headers;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.commit.compat.Sender;
 import java.util.List;
+import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.MetadataColumns;
 import org.jspecify.annotations.Nullable;
 
@@ -22,15 +23,26 @@ public enum Reader {
     /** Filters rows by itself, and compacts nothing. */
     QUERIES;
 
-    /** @param stated the header {@link Headers#PLAN_FOR} */
-    public static Reader of(Sender sender, @Nullable String stated) {
-        return switch (stated) {
+    public static Reader of(Sender sender) {
+        return switch (sender.plansFor()) {
             case null -> sender.isJava() ? UNKNOWN : STANDARD;
             case "standard" -> STANDARD;
             case "engine" -> ENGINE;
             case "queries" -> QUERIES;
             default -> throw Refusal.badRequest(Headers.PLAN_FOR + " must be standard, engine or queries");
         };
+    }
+
+    /** Holds a sender to its word. Its commits carry the header too, and show the rewrite that its plans could not. */
+    public static void requireKeptWord(Sender sender, @Nullable String operation, int formatVersion) {
+        boolean mayLoseRows = "standard".equals(sender.plansFor()) && !DataOperations.APPEND.equals(operation);
+        boolean mayLoseLineage =
+                "queries".equals(sender.plansFor()) && formatVersion >= 3 && DataOperations.REPLACE.equals(operation);
+        if (mayLoseRows || mayLoseLineage) {
+            throw Refusal.cannotTell(
+                    "This client's plans are for '%s', so its %s may have lost %s. Run it through a catalog that plans by itself"
+                            .formatted(sender.plansFor(), operation, mayLoseRows ? "rows" : "their row lineage"));
+        }
     }
 
     boolean takesResiduals() {

@@ -1,14 +1,20 @@
 package io.waybill.tables.commit.compat;
 
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a request shows of the library that sent it, which deletes files by rules of its own.
  *
  * @param library its {@code X-Client-Version} header, or PyIceberg's {@code User-Agent}
  * @param seesAllHistory whether it says that it has planned on more than a table's window
+ * @param plansFor what it says that it uses the catalog's scan plans for
  */
-public record Sender(String library, boolean sendsKey, boolean seesAllHistory) {
+public record Sender(
+        String library,
+        boolean sendsKey,
+        boolean seesAllHistory,
+        @Nullable String plansFor) {
     private static final String JAVA = "Apache Iceberg";
 
     private static final Pattern PYICEBERG_BEFORE_0_9_1 = Pattern.compile("PyIceberg/0\\.([0-8]\\.\\d+|9\\.0)(\\D.*)?");
