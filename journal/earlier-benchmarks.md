@@ -185,3 +185,38 @@ set of owners for a second or two, about once in every four seconds, and the p99
 
 The leader also sends each commit to each node, about 0.45 KB after compression. On 24 nodes at 29,000 a second, that is
 2.4 Gbit/s.
+
+## On separate machines, before 0.5.0
+
+Three 8-core nodes, three machines for the blob service and five for the load ran [by this procedure](../docs/reference/workloads.md#on-several-machines). The workload is the peak with slow blobs,
+an archive and no keys. Each fault hits the leader for 30 s, 75 s after the last. This run of `06ad4912` is just **void**, since a host took 11% of one node.
+
+| | Cut off | Killed | Frozen | Stuttering |
+| --- | --- | --- | --- | --- |
+| Longest gap, ms | 988 | 528 | 1,170 | 322 |
+| Commit p99 before the fault, ms | 1,027 | 985 | 969 | 1,074 |
+| In its first 3 s | 4,045 | 3,783 | 8,552 | 6,066 |
+| In the worst 5 s after that | 3,727 | 3,895 | 9,306 | 4,841 |
+| Within 1.5 times for good, from second | 18 | 43 | 48 | 23 |
+
+Each fault cost one election, and nine stock row deltas and overwrites gave up. The balancer then left requests at a frozen node for 4 s, and now does for 1 s.
+On other machines, a kill's first 3 s had a p99 of 1,713 ms, and three gave up.
+
+With TLS, authentication, managed tables and 350 million keys, three nodes carried the peak at a p99 of 2.4 s. After a kill they landed about 2,600 commits a second, and
+9,123 operations gave up in the run. [The journal](peak-through-a-death.md#a-third-question) has every run, and why that one's check gave no verdict.
+At 0.3 of the peak on one machine, [six such runs](bugs/BR84-unchecked-peak.md) with a kill broke no promise.
+
+## Six and twelve nodes, before 0.5.0
+
+Each row is one run of the peak's mix with slow blobs, on 8-core AMD EPYC virtual machines 2 to 3 ms apart, [by this procedure](../docs/reference/workloads.md#on-several-machines).
+Twelve nodes ran `workloads/zones.json`, shortened, with a rate that rose in steps. The leader's zone was cut off for 30 s, and later killed for as long.
+**In every run the hosts took over 10% of some node's CPU, which voids it.** The machines' speeds differ by up to a factor of two, and their tunnelled network takes about two cores of each.
+
+| Nodes | Commits a second | Commit p99 before the cut; in its first 3 s; in the kill's, ms | Outcome |
+| --- | --- | --- | --- |
+| 3 | 4,000 | [In the benchmarks](#on-separate-machines-before-050) | The rate held, and the target for latency was missed |
+| 6 | 4,000 | 1,106; 1,294; none | A machine of the blob service then stopped answering, and 397,030 operations gave up |
+| 12 | 8,000 | 838; 2,298; 3,258 | Nobody gave up, and each fault cost one election and under 0.6 s |
+| 12 | 12,000 | | Carried for 10 s, and then fell to about 8,000 before any fault. We stopped it unchecked |
+
+No checked run broke a promise. The limit is the nodes' CPU, of which the store takes a growing share. [The journal](zones.md#on-separate-machines) has the profile.

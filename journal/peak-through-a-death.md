@@ -121,7 +121,7 @@ Which work is wasted once two nodes have fallen behind, and does a cheaper commi
 | B, **void:** we cut 3.5 s late | `556c7e38` | Killed | 1,037; 3,942; 3,568 | 5 | 2.50 |
 | | | Cut off | 916; 5,034 in 5 s; 2,322 | | |
 | C, **void:** hosts took 32% and 20% | `06ad4912` | Behind from the first second | | 144,465 | 4.25 |
-| C with those two replaced, **void:** 11% | The same | [Cut off, killed, frozen, stuttering](../docs/reference/benchmarks.md#on-separate-machines) | | 9, and 4 of unaided clients | 2.76 |
+| C with those two replaced, **void:** 11% | The same | [Cut off, killed, frozen, stuttering](earlier-benchmarks.md#on-separate-machines-before-050) | | 9, and 4 of unaided clients | 2.76 |
 
 None of these broke a promise. The machines differ by more than the builds, so the table credits neither [batching](batching.md) nor [more event loops](congestion-collapse.md).
 

@@ -138,3 +138,33 @@ These are its seconds 45 to 70, at 4,044 commits and 11,050 loads a second. A sm
 - **A commit takes 2.31 ms of CPU,** which is 3.3 times the floor. The last node was last because it had the most work.
 - **Two survivors are about a tenth short.** After the kill, commits paused for 519 ms. The survivors then landed 3,500 to 4,100 a second on 9.7 cores, but refused 6,400 requests a second, nearly all loads.
   55,456 operations gave up, and the usual p99 was back 68 s after the kill. The freeze came before the backlog had gone, and 299,335 gave up in all. Commits never fell below 2,400 a second in a window of 5 s.
+
+### 0.5.0 on the same machines
+
+One run with a kill, which we stopped unchecked. The hosts took 4 to 6% of the nodes in the two windows that we read.
+
+| | 0.5.0 | `b73aa8eb` |
+| --- | --- | --- |
+| The nodes' cores before the kill | 15.9, which was all that they could get | 9.3 |
+| CPU for a commit, ms | 3.88 | 2.31, which is 0.60 |
+| Our client's append at the node: typical; slowest 1%, ms | 498; 8,062 | 167; 473 |
+| Commits a second on two survivors | 1,900 to 2,500 | 2,800 in the first 5 s, and then 3,500 to 4,100 |
+| Given up 75 s after the kill | 21,627, and rising | 55,456, and no more |
+
+**More gave up with the new build.** It refuses loads in order to land commits, and a refused reader runs out of its 30 s. In 0.5.0 they waited in the generator, which was at its limit in flight, and its backlog had not gone when we stopped it.
+
+### Four nodes
+
+The same machines and build, with one machine of load made a node. **This run is valid,** and broke no promise. [The benchmarks](../docs/reference/benchmarks.md#on-separate-machines) have its windows.
+Five operations gave up. Four were Iceberg's own exceptions, for two expiries that others had overtaken and two deletes whose base had expired. The fifth was a real client's, and we did not keep its cause.
+
+## What stands in the way
+
+| Target | What stops it | The measurement |
+| --- | --- | --- |
+| Three nodes through a fault | CPU. Two survivors need a tenth more than they get, before any backlog | 9.7 cores, with 6,400 refusals a second |
+| A p99 of 2 s in a fault's first 3 s | The backlog of a gap of 0.7 to 0.8 s, on survivors that have a fifth to spare and cold tables | 5 to 8.5 s on four nodes |
+| A p99 of 425 and 760 ms without a fault | Storage took a third longer than it was set to, and the log takes 2.5 times its limit | The stages above |
+| The large catalog | The cold load, and what every node pays for a commit | 0.4 ms, and 27% |
+
+A day's keys were in no run: they take 22 GB, and these disks had 24 free. Neither was a rolling upgrade, or vended keys.

@@ -112,7 +112,7 @@ The leader also reads its whole checkpoint once to check it, at full speed, whic
 **The question.** Do twelve 8-core nodes carry three times the peak through the loss of a zone, and if not, what stops them? Twelve nodes on one machine were overloaded at a fortieth of that rate.
 The smallest rig that answers it is three times the peak's: nine machines for blobs and fifteen for the load. Six nodes at the peak itself check the rule for sizing.
 
-**They do not.** We used eight or nine machines for blobs and thirteen for the load. [The manual](../docs/scale.md#figures) has the last three runs.
+**They do not.** We used eight or nine machines for blobs and thirteen for the load. [Another page](earlier-benchmarks.md#six-and-twelve-nodes-before-050) has the last three runs.
 
 | Build | Offered | Hosts took, of the worst node; of the worst blob machine | Result |
 | --- | --- | --- | --- |
