@@ -47,6 +47,9 @@ public final class Batching implements MeterBinder, AutoCloseable {
                         () -> PacedPolling.pause().toNanos() / 1e9)
                 .description("How long this node lets messages gather, which is 0 unless it is busy and short of CPU")
                 .register(registry);
+        Gauge.builder("waybill.carriers", scheduler::getParallelism)
+                .description("How many requests' threads may run at once")
+                .register(registry);
     }
 
     @Override

@@ -23,6 +23,7 @@ import io.waybill.protocol.WarehouseId;
 import io.waybill.server.api.Service;
 import io.waybill.server.http.Route;
 import io.waybill.server.http.Route.Access;
+import io.waybill.server.scheduler.Bound;
 import io.waybill.server.scheduler.Scheduler;
 import java.time.Duration;
 import java.util.EnumSet;
@@ -99,6 +100,15 @@ public final class Metrics implements AutoCloseable {
     /** @param nameOf gives a warehouse's name, or null if there is no such */
     public void watchCallers(Scheduler scheduler, Function<WarehouseId, @Nullable String> nameOf) {
         watch(callers);
+        for (Bound bound : Bound.values()) {
+            FunctionCounter.builder(
+                            "waybill.held.seconds",
+                            scheduler,
+                            held -> held.timeHeldBy(bound).toNanos() / 1e9)
+                    .description("How long requests have waited to start, by what held the line")
+                    .tag("bound", label(bound))
+                    .register(registry);
+        }
         long pause = Callers.SLICE.toSeconds();
         var _ = clock.scheduleAtFixedRate(
                 () -> callers.endSlice(scheduler.usage().join(), nameOf), pause, pause, SECONDS);

@@ -113,6 +113,11 @@ final class Lines {
         return waiting.isEmpty() && holding.isEmpty();
     }
 
+    /** What holds the requests that wait, if there is room for them. */
+    Bound ownBound() {
+        return waiting.isEmpty() ? Bound.GATE : Bound.ALLOWANCE;
+    }
+
     /** At the last sweep, the longest that a request which is part of a write had waited for a core. */
     long delay() {
         return waiting.isEmpty() ? 0 : delay;

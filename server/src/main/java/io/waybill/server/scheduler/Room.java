@@ -5,6 +5,7 @@ import static io.waybill.server.scheduler.Time.MILLI;
 
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Whether a request that started now would run promptly. That is read at the moment and not learnt, so a pause leaves nothing
@@ -46,6 +47,7 @@ final class Room {
 
     private long given;
     private long asked;
+    private @Nullable Bound reached;
 
     /** @param onRoom may be called on any thread */
     Room(Machine machine, Runnable onRoom) {
@@ -56,8 +58,21 @@ final class Room {
     }
 
     boolean onCores() {
-        return machine.runnable() < RUNNABLE_PER_CORE * machine.cores() - starting.get()
-                && (!isSlow || starting.get() + threadsWithoutCore.get() < machine.cores());
+        return has(Bound.THREADS, machine.runnable() < RUNNABLE_PER_CORE * machine.cores() - starting.get())
+                && has(Bound.SLOW_START, !isSlow || starting.get() + threadsWithoutCore.get() < machine.cores());
+    }
+
+    /** The bound that last said no, if any has since this was last called. */
+    @Nullable
+    Bound takeReached() {
+        Bound last = reached;
+        reached = null;
+        return last;
+    }
+
+    private boolean has(Bound bound, boolean isWithin) {
+        reached = isWithin ? reached : bound;
+        return isWithin;
     }
 
     /** Any thread may call this. */
@@ -82,7 +97,9 @@ final class Room {
     /** Changes are few beside a flood of reads, and loops that wait for a core go round too seldom to hold them to that. */
     boolean onLoopsFor(Ticket ticket) {
         askLoops();
-        return ticket.isChange || ticket.kind == Kind.BEGUN || given - done.get() < ROUND * machine.cores();
+        return ticket.isChange
+                || ticket.kind == Kind.BEGUN
+                || has(Bound.LOOPS, given - done.get() < ROUND * machine.cores());
     }
 
     void take(Ticket ticket) {

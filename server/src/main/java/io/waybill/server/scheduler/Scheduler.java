@@ -1,8 +1,10 @@
 package io.waybill.server.scheduler;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.annotations.VisibleForTesting;
+import com.google.common.collect.Maps;
 import com.google.common.primitives.Ints;
 import io.waybill.catalog.Deadline;
 import io.waybill.catalog.Operation;
@@ -10,7 +12,9 @@ import io.waybill.catalog.Reply;
 import io.waybill.catalog.Request;
 import io.waybill.protocol.Problem;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -42,6 +46,11 @@ public final class Scheduler {
     private final Room room;
     private final Lines lines;
 
+    private final Map<Bound, AtomicLong> nanosHeld =
+            Maps.immutableEnumMap(Maps.toMap(EnumSet.allOf(Bound.class), _ -> new AtomicLong()));
+
+    private @Nullable Bound holding;
+    private long heldSince;
     private boolean isTicking;
     private long sweptAt;
     private volatile long delayNanos;
@@ -80,6 +89,11 @@ public final class Scheduler {
      */
     public Duration delay() {
         return Duration.ofNanos(delayNanos);
+    }
+
+    /** For how long in all some request has waited while this bound held the lines. */
+    public Duration timeHeldBy(Bound bound) {
+        return Duration.ofNanos(requireNonNull(nanosHeld.get(bound)).get());
     }
 
     /** What each principal has asked of this node. */
@@ -121,10 +135,22 @@ public final class Scheduler {
         if (!lines.isEmpty()) {
             lines.dispatch(now());
         }
+        noteBound(room.takeReached());
         if (delayNanos != lines.delay()) {
             delayNanos = lines.delay();
         }
         keepTicking();
+    }
+
+    private void noteBound(@Nullable Bound reached) {
+        if (holding != null || !lines.isEmpty()) {
+            long now = now();
+            if (holding != null) {
+                requireNonNull(nanosHeld.get(holding)).addAndGet(now - heldSince);
+            }
+            heldSince = now;
+            holding = lines.isEmpty() ? null : requireNonNullElse(reached, lines.ownBound());
+        }
     }
 
     private void afterFailure() {
