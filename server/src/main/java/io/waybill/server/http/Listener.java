@@ -55,8 +55,8 @@ public final class Listener {
         this.gate = gate;
         this.limits = limits;
         this.overflow = new Overflow(limits.threads());
-        this.connections =
-                new ConnectionLimiter(limits.connections(), limits.patience().multipliedBy(IDLE_IN_PATIENCES));
+        this.connections = new ConnectionLimiter(
+                limits.connections(), limits.patience().multipliedBy(IDLE_IN_PATIENCES), System::nanoTime);
     }
 
     /**
