@@ -64,7 +64,7 @@ public final class Nodes {
     private final Transport transport;
     private final Map<URI, Probe> probes = new ConcurrentHashMap<>();
     private final Set<URI> failed = ConcurrentHashMap.newKeySet();
-    private final Map<URI, Long> lastSuccessNanos = new ConcurrentHashMap<>();
+    private final Map<URI, Pulse> pulses = new ConcurrentHashMap<>();
     private final AtomicLong refreshAtNanos = new AtomicLong(System.nanoTime());
     private final Map<URI, String> clustersOfSeeds = new HashMap<>();
     private volatile @Nullable String cluster;
@@ -158,10 +158,10 @@ public final class Nodes {
         return TIMER.scheduleWithFixedDelay(check, FIRST_WATCH.toMillis(), WATCH_EVERY.toMillis(), MILLISECONDS);
     }
 
-    /** A success shows that the node serves, and a forwarded or refused call that the tables may have moved. */
-    void answered(URI node, Answer answer) {
-        if (answer.isSuccess()) {
-            lastSuccessNanos.put(node, System.nanoTime());
+    /** Any answer but a failure shows that the node serves, and a forwarded or refused call that the tables may have moved. */
+    void answered(URI node, Answer answer, long sentNanos) {
+        if (answer.status() < 500) {
+            pulseOf(node).answeredCall(sentNanos, System.nanoTime());
         }
         if (answer.header(Headers.OWNER) != null || answer.status() == Problem.OVERLOADED.status()) {
             refreshIfDue(node);
@@ -175,8 +175,7 @@ public final class Nodes {
 
     /** A flooded node is slow to answer probes too, and leaving it would add to the flood. So its peers are asked, in every zone, since ours may be the one that has failed. */
     private CompletableFuture<Boolean> isBetterLeft(URI node) {
-        Long success = lastSuccessNanos.get(node);
-        if (success != null && System.nanoTime() - success < 2 * WATCH_EVERY.toNanos()) {
+        if (!pulseOf(node).isSilent(System.nanoTime())) {
             return completedFuture(false);
         }
         return serves(node)
@@ -184,6 +183,10 @@ public final class Nodes {
                 .completeOnTimeout(false, WATCH_EVERY.toMillis(), MILLISECONDS)
                 .thenCompose(serves -> serves ? completedFuture(false) : serves(choose(node, this::byLot)))
                 .thenApply(anotherServes -> anotherServes && (failed.contains(node) || givenUp.contains(node)));
+    }
+
+    private Pulse pulseOf(URI node) {
+        return pulses.computeIfAbsent(node, key -> new Pulse(System.nanoTime()));
     }
 
     private int weight(String id) {
@@ -227,7 +230,7 @@ public final class Nodes {
             LOG.debug("No answer from {}", node, e);
         }
         if (serves) {
-            lastSuccessNanos.put(node, System.nanoTime());
+            pulseOf(node).answeredProbe(System.nanoTime());
         }
         if (serves ? failed.remove(node) : failed.add(node)) {
             LOG.info("Catalog node {} {}", node, serves ? "serves again" : "does not serve");

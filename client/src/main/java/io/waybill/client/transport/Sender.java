@@ -59,8 +59,9 @@ public record Sender(
             Answer answer = null;
             try {
                 AuthSession session = call.asksForToken() ? auth : login.sessionOr(auth);
+                long sentNanos = System.nanoTime();
                 answer = attempt(node, nodes.addressed(call), session);
-                nodes.answered(node, answer);
+                nodes.answered(node, answer, sentNanos);
                 if (refusesToken(answer) && !call.asksForToken() && !justLoggedIn && login.renew(session)) {
                     justLoggedIn = true;
                     continue;
