@@ -33,6 +33,29 @@ class ManyForksTest extends OnOneTable {
         assertThat(append(0, "main")).isEqualTo(old.getFirst());
     }
 
+    @Test
+    void anAppendDoesNotReadEveryFork() {
+        append(null, "main");
+        int withoutForks = readsOfAnAppend();
+        for (int fork = 0; fork < EPOCHS; fork++) {
+            append(null, "side");
+            append(null, "main");
+            change("{\"action\": \"remove-snapshot-ref\", \"ref-name\": \"side\"}", catalog.owner);
+        }
+
+        assertThat(readsOfAnAppend()).isLessThan(withoutForks + 20);
+    }
+
+    private int readsOfAnAppend() {
+        WatchedNode watched = new WatchedNode(catalog);
+        AtomicInteger reads = new AtomicInteger();
+        watched.afterRow = _ -> reads.incrementAndGet();
+        Request append = catalog.request(
+                Operation.APPEND, NAME.name(), appendOf(file(table)).toString());
+        assertThat(watched.node.handle(append).status()).isEqualTo(200);
+        return reads.get();
+    }
+
     private long append(Integer epoch, String branch) {
         ObjectNode body = appendOf(file(table)).put("branch", branch);
         if (epoch != null) {

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * Tells whether one snapshot descends from another, however long ago they expired.
  *
  * <p>A snapshot's first child continues its <em>line</em>, and any further child starts a new one. Each line keeps one
- * small row that says where it forked, so a test costs one read for each fork between the two snapshots.
+ * small row that says where it forked. Some rows also point further back, as in a skew-binary list, so a test's reads grow
+ * only with the logarithm of the forks between the two snapshots.
  */
 public final class Ancestry {
     private final Lineage table;
@@ -43,8 +44,15 @@ public final class Ancestry {
 
     record Point(long snapshotId, Place place) {}
 
-    /** @param end the serial of its last snapshot, or 0 while the table's newest snapshot is on it */
-    private record Line(long end, long parentId, Place parent) {}
+    /**
+     * @param end the serial of its last snapshot, or 0 while the table's newest snapshot is on it
+     * @param jump only a shortcut. Releases before 0.7.0 ignore it, and drop it when they write the row
+     */
+    private record Line(
+            long end, long parentId, Place parent, @Nullable Jump jump) {}
+
+    /** Where a walk back from a line is after so many forks, with no hole among them. */
+    private record Jump(long forks, Point to) {}
 
     Ancestry(Lineage table) {
         this.table = table;
@@ -165,6 +173,11 @@ public final class Ancestry {
         Place at = from.place;
         while (at.line > oldEnough) {
             Line line = read(at.line);
+            if (line != null && line.jump != null && line.jump.to.place.line >= oldEnough) {
+                id = line.jump.to.snapshotId;
+                at = line.jump.to.place;
+                continue;
+            }
             if (line != null && line.parentId == Receipt.NO_SNAPSHOT) {
                 return null;
             }
@@ -198,7 +211,7 @@ public final class Ancestry {
         Line parents = read(parent.line);
         long line = parents != null && parents.end == parent.serial ? parent.line : serial;
         if (line == serial) {
-            write(line, new Line(0, parentId, parent));
+            write(line, new Line(0, parentId, parent, jumpPast(parent.line, parents)));
         } else {
             setEnd(line, 0);
         }
@@ -206,10 +219,30 @@ public final class Ancestry {
         return line;
     }
 
+    /** For a line that forks from this one. Two jumps of one length, and the step to the first, make a longer one. */
+    private @Nullable Jump jumpPast(long id, @Nullable Line line) {
+        Jump first = longestFrom(id, line);
+        Jump second = first == null ? null : longestFrom(first.to.place.line, read(first.to.place.line));
+        return first != null && second != null && first.forks == second.forks
+                ? new Jump(1 + first.forks + second.forks, second.to)
+                : null;
+    }
+
+    /** Null where a walk cannot simply go on. */
+    private static @Nullable Jump longestFrom(long id, @Nullable Line line) {
+        if (line == null
+                || line.parentId == Receipt.NO_SNAPSHOT
+                || line.parent.equals(Place.UNKNOWN)
+                || line.parent.serial >= id) {
+            return null;
+        }
+        return line.jump != null ? line.jump : new Jump(1, new Point(line.parentId, line.parent));
+    }
+
     private void setEnd(long id, long end) {
         Line line = read(id);
         if (line != null) {
-            write(id, new Line(end, line.parentId, line.parent));
+            write(id, new Line(end, line.parentId, line.parent, line.jump));
         }
     }
 
@@ -220,12 +253,20 @@ public final class Ancestry {
 
     private static Line parse(byte[] row) {
         Unpacker in = new Unpacker(row);
-        return new Line(in.number(), in.fixed(), Place.read(in));
+        return new Line(
+                in.number(),
+                in.fixed(),
+                Place.read(in),
+                in.hasMore() ? new Jump(in.number(), new Point(in.fixed(), Place.read(in))) : null);
     }
 
     private void write(long id, Line line) {
         Packer out = new Packer().number(line.end).fixed(line.parentId);
-        table.rows().put(key(id), line.parent.write(out).pack());
+        line.parent.write(out);
+        if (line.jump != null) {
+            line.jump.to.place.write(out.number(line.jump.forks).fixed(line.jump.to.snapshotId));
+        }
+        table.rows().put(key(id), out.pack());
     }
 
     private byte[] key(long id) {
