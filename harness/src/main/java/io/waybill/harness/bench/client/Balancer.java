@@ -4,8 +4,10 @@ import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterrup
 import static java.util.Objects.requireNonNullElse;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.Iterables;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpMethod;
+import io.vertx.core.internal.VertxInternal;
 import io.waybill.protocol.Headers;
 import java.net.URI;
 import java.time.Duration;
@@ -14,8 +16,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,7 +28,7 @@ import org.slf4j.LoggerFactory;
  * Plays the load balancer behind a stock client's one address: a worker stays with its own node while that is ready
  * and prompt, by the checks of deploy/haproxy.cfg, and a refused connection goes straight to the next. So do the
  * requests that wait for a node when it falls silent, if HAProxy could resend them. Like HAProxy, it learns from replies
- * who owns a table, and goes there unless that node is saying no to its check.
+ * who owns a table, and goes there unless that node is saying no to its check. And all workers share its connections to the nodes.
  */
 public final class Balancer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Balancer.class);
@@ -34,6 +38,7 @@ public final class Balancer implements AutoCloseable {
     private static final int MISSES_FOR_SILENCE = 2;
     private static final int RESEND_LIMIT = 120_000;
 
+    private static final int MOST_CONNECTIONS = 8000;
     private static final int OWNERS_KEPT = 1 << 20;
     private static final Pattern OWNED =
             Pattern.compile("v1/(namespaces/[^/]+/tables/[^/]+(/append|/changes)?|transactions/(commit|append))");
@@ -50,11 +55,20 @@ public final class Balancer implements AutoCloseable {
             .<String, String>build()
             .asMap();
     private final Map<String, URI> nodesById = new ConcurrentHashMap<>();
+    private final Vertx vertx;
     private final Connections checks;
+    /** One for each event loop, as HAProxy has for each thread. */
+    private final List<Connections> pools;
+
+    private final AtomicInteger workers = new AtomicInteger();
     private volatile boolean closed;
 
     Balancer(Vertx vertx, List<URI> nodes) {
+        this.vertx = vertx;
         this.nodes = nodes;
+        this.pools = Stream.generate(() -> new Connections(vertx, MOST_CONNECTIONS, 0))
+                .limit(nodes.size() > 1 ? Iterables.size(((VertxInternal) vertx).nettyEventLoopGroup()) : 0)
+                .toList();
         boolean tls = "https".equals(nodes.getFirst().getScheme());
         this.checks = new Connections(vertx, 2 * nodes.size(), tls ? TLS_CHECK_TIMEOUT_MILLIS : CHECK_TIMEOUT_MILLIS);
         if (nodes.size() > 1) {
@@ -63,6 +77,13 @@ public final class Balancer implements AutoCloseable {
                 Thread.startVirtualThread(() -> watch(node, "readyz?min-weight=50", slow));
             }
         }
+    }
+
+    /** A worker's way to the nodes. A single address needs no balancer, or is one, so there its connections are its own. */
+    Connections connect(int atOnce, long timeoutMillis) {
+        return pools.isEmpty()
+                ? new Connections(vertx, atOnce, timeoutMillis)
+                : new Connections(pools.get(workers.getAndIncrement() % pools.size()), atOnce, timeoutMillis);
     }
 
     /** Whether HAProxy would take this request from a silent node. */
@@ -152,5 +173,6 @@ public final class Balancer implements AutoCloseable {
     public void close() {
         closed = true;
         checks.close();
+        pools.forEach(Connections::close);
     }
 }

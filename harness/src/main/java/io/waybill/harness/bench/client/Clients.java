@@ -78,10 +78,7 @@ public final class Clients implements AutoCloseable {
 
     public Session session(int worker, Habits habits, int connections) {
         return new Session(
-                balancer,
-                new Connections(vertx, connections, habits.timeoutMillis()),
-                worker,
-                target.propertiesFor(habits));
+                balancer, balancer.connect(connections, habits.timeoutMillis()), worker, target.propertiesFor(habits));
     }
 
     public static Client standIn(Session session, Layout layout, FileIO io) {

@@ -29,6 +29,7 @@ final class Connections implements AutoCloseable {
     private final HttpClientAgent http;
     private final long timeoutMillis;
     private final Semaphore free;
+    private final boolean isShared;
 
     /** @param atOnce the most requests to all nodes together, since a stock client has one pool, to its load balancer */
     Connections(Vertx vertx, int atOnce, long timeoutMillis) {
@@ -38,6 +39,16 @@ final class Connections implements AutoCloseable {
         this.http = vertx.createHttpClient(options.setMaxChunkSize(1 << 16), new PoolOptions().setHttp1MaxSize(atOnce));
         this.timeoutMillis = timeoutMillis;
         this.free = new Semaphore(atOnce, true);
+        this.isShared = false;
+    }
+
+    /** Has a limit and a timeout of its own, but sends on whichever of a proxy's connections is free. */
+    Connections(Connections proxy, int atOnce, long timeoutMillis) {
+        this.context = proxy.context;
+        this.http = proxy.http;
+        this.timeoutMillis = timeoutMillis;
+        this.free = new Semaphore(atOnce, true);
+        this.isShared = true;
     }
 
     Reply<Body> send(HttpMethod method, URI base, String path, Map<String, String> headers, @Nullable String body) {
@@ -112,6 +123,8 @@ final class Connections implements AutoCloseable {
 
     @Override
     public void close() {
-        http.close();
+        if (!isShared) {
+            http.close();
+        }
     }
 }
