@@ -75,6 +75,7 @@ public final class Liveness implements AutoCloseable {
     private volatile Topology topology = Topology.UNKNOWN;
     private volatile State state = State.WAITING;
     private volatile Load load = Load.NEW;
+    private volatile int earned = Load.NEW.weight();
     private volatile boolean leaving;
     private volatile boolean aloneWithoutStorage;
     private volatile boolean lagIsShared;
@@ -144,6 +145,11 @@ public final class Liveness implements AutoCloseable {
 
     public int weight(String id) {
         return loadOf(id).weight();
+    }
+
+    /** The weight that this node would have if its cores sufficed. It is low only while the node is slow or has just come back. */
+    public int earnedWeight() {
+        return currentLoad().weight() == 0 ? 0 : earned;
     }
 
     /** How long a node's dry runs take, or zero if that is not known. */
@@ -271,6 +277,7 @@ public final class Liveness implements AutoCloseable {
         Load before = load;
         long now = System.nanoTime();
         load = share.tick(now, own.serves(), meter.read(), others);
+        earned = share.earned();
         if (load.weight() == 0 && before.weight() > 0) {
             LOG.warn(
                     "This node gives up its tables: its dry runs take {} ms, much longer than the others'",

@@ -186,12 +186,13 @@ final class Wire {
 
     static byte[] pack(Report report) {
         Load load = report.load();
-        // The layout is that of 0.5.0, with its flag for one state and its unused field.
+        // The layout is that of 0.5.0, with its flag for one state. Nodes of 0.6.0 send a fullness of 0, and ignore
+        // ours.
         boolean behind = report.state() == FailureDetector.State.BEHIND;
         return new Packer()
                 .tag(FORMAT)
                 .text((behind ? FailureDetector.State.WAITING : report.state()).name())
-                .fixed(0)
+                .fixed(Double.doubleToLongBits(load.fullness()))
                 .number(load.weight())
                 .number(load.seconds())
                 .number(load.delayNanos())
@@ -203,8 +204,8 @@ final class Wire {
     static Report report(byte[] packed) {
         Unpacker in = open(packed);
         FailureDetector.State state = FailureDetector.State.valueOf(in.text());
-        var _ = in.fixed();
-        Load load = new Load(in.count(), in.count(), in.number(), in.count());
+        double fullness = Double.longBitsToDouble(in.fixed());
+        Load load = new Load(in.count(), in.count(), in.number(), in.count(), fullness);
         return new Report(in.flag() ? FailureDetector.State.BEHIND : state, load);
     }
 

@@ -1,5 +1,6 @@
 package io.waybill.server.routing;
 
+import io.waybill.protocol.Ownership;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -8,7 +9,9 @@ import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.iceberg.catalog.TableIdentifier;
 
 /**
  * Nodes that run the real {@link Share} and {@link Canary} on a clock of their own, in steps of 5 ms. Each is a queue that
@@ -23,10 +26,19 @@ final class ClusterModel {
 
     private static final double GAPS = 1.5;
 
+    /** Refused work is offered again after about so long. */
+    private static final double AWAY_MILLIS = 5000;
+
+    /** A table that moves costs its heir as much as so many milliseconds of its work. */
+    private static final double MOVE_MILLIS = 1000;
+
     private record Due(double millis, CompletableFuture<Long> future) {}
 
     final class Node {
         double cores = CORES;
+        /** The work that each of them does, in those of a usual machine. */
+        double speed = 1;
+
         double storageMedianMillis = 25;
         /** What a slow disk, link or path to storage adds to a commit. */
         double extraMillis;
@@ -35,6 +47,9 @@ final class ClusterModel {
 
         /** Its dry runs are admitted at once, and wait for cores later, in its loops and its kernel. */
         boolean hidesWaits;
+
+        /** Others use whatever cores it leaves. */
+        boolean neverIdle;
 
         boolean dead;
         boolean cutOff;
@@ -46,6 +61,9 @@ final class ClusterModel {
         int falls;
 
         double queueMillis;
+        /** The part of all work that is on its tables. */
+        double part;
+
         private double used;
         private boolean falling;
         private Share share = new Share(new Canary(this::start));
@@ -56,6 +74,10 @@ final class ClusterModel {
 
         int weight() {
             return load.weight();
+        }
+
+        int earned() {
+            return share.earned();
         }
 
         void restart() {
@@ -81,11 +103,12 @@ final class ClusterModel {
             return run;
         }
 
-        private void step(double workPerWeight) {
-            double offered = answers() ? workPerWeight * weight() + heavyTable : 0;
+        private void step(double allWork) {
+            double offered = answers() ? (allWork * part + heavyTable) / speed : 0;
             boolean runs = !dead && !pausedAt.test(now);
-            queueMillis =
-                    Math.clamp(queueMillis + STEP_MILLIS * (offered / cores - (runs ? 1 : 0)), 0, LONGEST_QUEUE_MILLIS);
+            double wanted = queueMillis + STEP_MILLIS * (offered / cores - (runs ? 1 : 0));
+            queueMillis = Math.clamp(wanted, 0, LONGEST_QUEUE_MILLIS);
+            backlog += retries && answers() ? Math.max(0, wanted - queueMillis) * cores * speed : 0;
             used += ((!runs ? 0 : queueMillis > 0 ? cores : offered) - used) * STEP_MILLIS / 500;
             if (runs && now >= tickAt) {
                 tick();
@@ -98,7 +121,7 @@ final class ClusterModel {
         private void tick() {
             int before = weight();
             // What the node does not get is taken by others, but for the gaps that even a full machine has.
-            double idle = cores - used + Math.min(CORES - cores, GAPS);
+            double idle = neverIdle ? 0 : cores - used + Math.min(CORES - cores, GAPS);
             load = share.tick(now * 1_000_000, !cutOff, new Meter.Reading(used, CORES, 1 - idle / CORES), heard);
             heard = ping();
             tickAt = now + Canary.TICK.toMillis();
@@ -120,15 +143,41 @@ final class ClusterModel {
     /** The cores that the whole load takes. */
     double work;
 
+    /** Whether work for which a queue has no room comes back. */
+    boolean retries;
+    /** That work, in milliseconds of a usual core. */
+    double backlog;
+    /** The part of all work whose table has got another owner, summed over each move in the latest run. */
+    double moved;
+
+    /** Each table's part of the work. Without any, work is divided exactly by weight and moves for nothing. */
+    private double[] tables = {};
+
+    private Node[] owners = {};
+    private List<Integer> dealtBy = List.of();
     private final Random random;
+    private final String namespace;
     private long now;
 
     /** Nodes that have served for half a minute, with half of their cores in use. */
     ClusterModel(int size, long seed) {
         random = new Random(seed);
+        namespace = "seed" + seed;
         work = size * CORES / 2.0;
         Stream.generate(Node::new).limit(size).forEach(nodes::add);
         run(30);
+    }
+
+    /** Puts the work on tables, of which the one of each rank has a part that goes by this power of the rank. */
+    void useTables(int count, double skew) {
+        double sum = IntStream.rangeClosed(1, count)
+                .mapToDouble(rank -> Math.pow(rank, -skew))
+                .sum();
+        tables = IntStream.rangeClosed(1, count)
+                .mapToDouble(rank -> Math.pow(rank, -skew) / sum)
+                .toArray();
+        owners = new Node[count];
+        dealtBy = List.of();
     }
 
     /** Each node's lowest and highest weight, and its falls, are those of the latest call. */
@@ -138,14 +187,40 @@ final class ClusterModel {
             node.highest = node.weight();
             node.falls = 0;
         }
+        moved = 0;
         for (long end = now + (long) (seconds * 1000); now < end; now += STEP_MILLIS) {
-            int weights = 0;
+            deal();
+            double returning = backlog / AWAY_MILLIS;
+            backlog -= returning * STEP_MILLIS;
             for (Node node : nodes) {
-                weights += node.answers() ? node.weight() : 0;
+                node.step(work + returning);
             }
-            for (Node node : nodes) {
-                node.step(work / Math.max(1, weights));
+        }
+    }
+
+    private void deal() {
+        List<Integer> weights =
+                nodes.stream().map(node -> node.answers() ? node.weight() : 0).toList();
+        if (weights.equals(dealtBy)) {
+            return;
+        }
+        dealtBy = weights;
+        double sum = Math.max(1, weights.stream().mapToInt(weight -> weight).sum());
+        List<String> ids =
+                IntStream.range(0, nodes.size()).mapToObj(Integer::toString).toList();
+        for (int i = 0; i < nodes.size(); i++) {
+            nodes.get(i).part = tables.length == 0 ? weights.get(i) / sum : 0;
+        }
+        for (int i = 0; i < tables.length; i++) {
+            String id = Ownership.ownerOf(
+                    TableIdentifier.of(namespace, "t" + i), ids, it -> weights.get(Integer.parseInt(it)));
+            Node owner = nodes.get(Integer.parseInt(id));
+            owner.part += tables[i];
+            if (owners[i] != null && !owners[i].equals(owner)) {
+                moved += tables[i];
+                owner.queueMillis += MOVE_MILLIS * work * tables[i] / (owner.cores * owner.speed);
             }
+            owners[i] = owner;
         }
     }
 }

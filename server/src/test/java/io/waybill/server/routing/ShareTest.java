@@ -169,6 +169,89 @@ class ShareTest {
         }
     }
 
+    /** The two slower ones are the median, so neither is ever late. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 12})
+    void nodesThatAreShortOfCoresPassTablesToAFasterOneAndStillCountAsSound(int size) {
+        for (int seed = 0; seed < SEEDS; seed++) {
+            ClusterModel cluster = new ClusterModel(size, seed);
+            cluster.useTables(2000, 0.5);
+            cluster.retries = true;
+            cluster.nodes.subList(0, size / 3).forEach(node -> node.speed = 2);
+            cluster.work = 1.1 * 8 * size;
+            cluster.run(60);
+
+            assertThat(cluster.backlog).as("with seed %d", seed).isLessThan(1);
+            assertThat(cluster.nodes).allSatisfy(node -> {
+                assertThat(node.queueMillis).isLessThan(500);
+                assertThat(node.earned()).isEqualTo(FULL_WEIGHT);
+            });
+
+            cluster.work /= 3;
+            cluster.run(20);
+            assertThat(cluster.nodes).extracting(Node::weight).containsOnly(FULL_WEIGHT);
+        }
+    }
+
+    @Test
+    void survivorsThatAreBothShortOfCoresMoveNoTablesBetweenThem() {
+        forEachSeed((cluster, node) -> {
+            cluster.work = 20;
+            node.speed = 0.7;
+            cluster.nodes.getLast().dead = true;
+            cluster.run(30);
+
+            assertThat(lowestOf(cluster.nodes)).isGreaterThanOrEqualTo(90);
+        });
+    }
+
+    @Test
+    void aNodeThatComesBackToABacklogTakesItsShareInHalfOfTheUsualTime() {
+        forEachSeed((cluster, node) -> {
+            cluster.work = 18;
+            cluster.retries = true;
+            node.dead = true;
+            cluster.run(30);
+            node.restart();
+            cluster.run(10);
+
+            assertThat(node.highest).isGreaterThan(80);
+        });
+    }
+
+    @Test
+    void aColdNodeTakesNoMoreThanItCanServeThoughTheOthersAreAsLate() {
+        forEachSeed((cluster, node) -> {
+            cluster.work = 24;
+            node.dead = true;
+            cluster.run(30);
+            node.speed = 0.2;
+            node.restart();
+            cluster.run(30);
+            assertThat(node.highest).isBetween(10, 30);
+
+            node.speed = 1;
+            cluster.run(15);
+            assertThat(node.weight()).isGreaterThan(90);
+        });
+    }
+
+    /** Such as by a batch job of low priority, or by the other nodes on the same machine. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void coresThatOthersFillWithoutMakingANodeWaitCostItNothing(int filled) {
+        forEachSeed((cluster, node) -> {
+            cluster.nodes.subList(0, filled).forEach(any -> any.neverIdle = true);
+            node.dead = true;
+            cluster.run(5);
+            node.restart();
+            cluster.run(30);
+            cluster.run(60);
+
+            assertThat(lowestOf(cluster.nodes)).isEqualTo(FULL_WEIGHT);
+        });
+    }
+
     @Test
     void aSomewhatSlowNodeTakesTablesBackWhenTheOthersCannotCarryThem() {
         forEachSeed((cluster, node) -> {
