@@ -18,12 +18,15 @@ public final class OwnCores {
     // Columns of a core's line in /proc/stat. Those after the last repeat a part of the others.
     private static final int IDLE = 4;
     private static final int WAITING_FOR_DISK = 5;
-    private static final int LAST = 8;
+    private static final int STOLEN = 8;
+    private static final int LAST = STOLEN;
 
     private final Path proc;
     private BitSet cores = new BitSet();
     private long ticks;
     private long idleTicks;
+    private long stolenTicks;
+    private double stolen;
 
     public OwnCores(Path proc) {
         this.proc = proc;
@@ -38,9 +41,15 @@ public final class OwnCores {
         }
     }
 
+    /** The part of the last {@link #load} for which the host ran another machine. */
+    public double stolen() {
+        return stolen;
+    }
+
     private double load(BitSet allowed, List<String> stat) {
         long all = 0;
         long idle = 0;
+        long taken = 0;
         for (String line : stat) {
             if (line.startsWith("cpu") && !line.startsWith("cpu ")) {
                 List<String> words = WORDS.splitToList(line.substring("cpu".length()));
@@ -48,10 +57,13 @@ public final class OwnCores {
                     long value = Long.parseLong(words.get(column));
                     all += value;
                     idle += column == IDLE || column == WAITING_FOR_DISK ? value : 0;
+                    taken += column == STOLEN ? value : 0;
                 }
             }
         }
         double load = allowed.equals(cores) && all > ticks ? 1 - (double) (idle - idleTicks) / (all - ticks) : 0;
+        stolen = load > 0 ? (taken - stolenTicks) / (load * (all - ticks)) : 0;
+        stolenTicks = taken;
         cores = allowed;
         ticks = all;
         idleTicks = idle;

@@ -22,13 +22,20 @@ final class Meter {
     private long readAt = System.nanoTime();
     private double used;
     private double load;
+    private double stolen;
 
     /**
      * The first two are in cores.
      *
      * @param load the part of those cores' time that was not idle, whoever had it
+     * @param stolen the part of that load which the host took. The kernel may count it as used by whoever was running
      */
-    record Reading(double used, int available, double load) {}
+    record Reading(double used, int available, double load, double stolen) {
+        /** The cores that did this process's work, at the least. */
+        double worked() {
+            return used * (1 - stolen);
+        }
+    }
 
     Reading read() {
         long now = System.nanoTime();
@@ -37,8 +44,9 @@ final class Meter {
         double replaced = (now - readAt) / window;
         used = replaced > 1 ? 0 : used * (1 - replaced) + (total - usedNanos) / window;
         load += Math.min(replaced, 1) * (ownCores.load() - load);
+        stolen += Math.min(replaced, 1) * (ownCores.stolen() - stolen);
         usedNanos = total;
         readAt = now;
-        return new Reading(used, cores, load);
+        return new Reading(used, cores, load, stolen);
     }
 }

@@ -173,7 +173,7 @@ final class Share {
     private Load load(Meter.Reading cpu) {
         int seconds = (int) Math.ceilDiv(servedTicks * Canary.TICK.toMillis(), 1000);
         int weight = (int) Math.ceil(earned() * portion.get());
-        return new Load(weight, seconds, canary.delayNanos(), (int) (1000 * cpu.used()), fullness(cpu));
+        return new Load(weight, seconds, canary.delayNanos(), (int) (1000 * cpu.worked()), fullness(cpu));
     }
 
     /** Of an even number it is the lower, so that the slower of two nodes is held to the faster. */

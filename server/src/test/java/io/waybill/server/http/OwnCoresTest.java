@@ -35,6 +35,18 @@ class OwnCoresTest {
     }
 
     @Test
+    void tellsWhatPartOfTheLoadTheHostHasTaken() throws IOException {
+        OwnCores cores = new OwnCores(proc);
+        show("0", 0, 0);
+        var _ = cores.load();
+
+        Files.writeString(proc.resolve("stat"), "cpu0 30 0 0 50 0 0 0 20 0 0\n");
+
+        assertThat(cores.load()).isEqualTo(0.5);
+        assertThat(cores.stolen()).isEqualTo(0.4);
+    }
+
+    @Test
     void knowsNothingOnAnotherSystem() {
         assertThat(new OwnCores(proc).load()).isZero();
     }

@@ -38,6 +38,8 @@ final class ClusterModel {
         double cores = CORES;
         /** The work that each of them does, in those of a usual machine. */
         double speed = 1;
+        /** The part of their time that the host takes, and that the node is charged for all the same. */
+        double stolen;
 
         double storageMedianMillis = 25;
         /** What a slow disk, link or path to storage adds to a commit. */
@@ -89,6 +91,10 @@ final class ClusterModel {
             tick();
         }
 
+        private double pace() {
+            return speed * (1 - stolen);
+        }
+
         private boolean answers() {
             return !dead && !cutOff;
         }
@@ -104,11 +110,11 @@ final class ClusterModel {
         }
 
         private void step(double allWork) {
-            double offered = answers() ? (allWork * part + heavyTable) / speed : 0;
+            double offered = answers() ? (allWork * part + heavyTable) / pace() : 0;
             boolean runs = !dead && !pausedAt.test(now);
             double wanted = queueMillis + STEP_MILLIS * (offered / cores - (runs ? 1 : 0));
             queueMillis = Math.clamp(wanted, 0, LONGEST_QUEUE_MILLIS);
-            backlog += retries && answers() ? Math.max(0, wanted - queueMillis) * cores * speed : 0;
+            backlog += retries && answers() ? Math.max(0, wanted - queueMillis) * cores * pace() : 0;
             used += ((!runs ? 0 : queueMillis > 0 ? cores : offered) - used) * STEP_MILLIS / 500;
             if (runs && now >= tickAt) {
                 tick();
@@ -122,7 +128,8 @@ final class ClusterModel {
             int before = weight();
             // What the node does not get is taken by others, but for the gaps that even a full machine has.
             double idle = neverIdle ? 0 : cores - used + Math.min(CORES - cores, GAPS);
-            load = share.tick(now * 1_000_000, !cutOff, new Meter.Reading(used, CORES, 1 - idle / CORES), heard);
+            load = share.tick(
+                    now * 1_000_000, !cutOff, new Meter.Reading(used, CORES, 1 - idle / CORES, stolen), heard);
             heard = ping();
             tickAt = now + Canary.TICK.toMillis();
             lowest = Math.min(lowest, weight());
@@ -218,7 +225,7 @@ final class ClusterModel {
             owner.part += tables[i];
             if (owners[i] != null && !owners[i].equals(owner)) {
                 moved += tables[i];
-                owner.queueMillis += MOVE_MILLIS * work * tables[i] / (owner.cores * owner.speed);
+                owner.queueMillis += MOVE_MILLIS * work * tables[i] / (owner.cores * owner.pace());
             }
             owners[i] = owner;
         }

@@ -194,6 +194,19 @@ class ShareTest {
     }
 
     @Test
+    void aNodeWhoseHostStealsMostOfItsTimeKeepsOnlyWhatItCanCarry() {
+        forEachSeed((cluster, node) -> {
+            cluster.work = 14;
+            cluster.retries = true;
+            node.stolen = 0.75;
+            cluster.run(60);
+
+            assertThat(node.weight()).isBetween(10, 35);
+            assertThat(cluster.backlog).isLessThan(1);
+        });
+    }
+
+    @Test
     void survivorsThatAreBothShortOfCoresMoveNoTablesBetweenThem() {
         forEachSeed((cluster, node) -> {
             cluster.work = 20;
