@@ -40,7 +40,6 @@ import io.waybill.server.http.Batching;
 import io.waybill.server.http.CarrierWatchdog;
 import io.waybill.server.http.Listener;
 import io.waybill.server.http.Route;
-import io.waybill.server.http.Threads;
 import io.waybill.server.metrics.CertificateGauges;
 import io.waybill.server.metrics.Gauges;
 import io.waybill.server.metrics.HealthGauges;
@@ -214,7 +213,7 @@ public final class Node implements AutoCloseable {
         catalogs = new Catalogs(ledger, warehouses);
         events = new Events(ledger, platform);
         scheduler = new Scheduler(
-                new Jvm(Threads.nextRounds(vertx)),
+                new Jvm(),
                 new CatalogBackend(
                         ledger,
                         access.atOwner(metrics.atOwner(catalogs::handle)),

@@ -23,7 +23,6 @@ import io.waybill.server.http.AccessGate;
 import io.waybill.server.http.Call;
 import io.waybill.server.http.Listener;
 import io.waybill.server.http.Route;
-import io.waybill.server.http.Threads;
 import io.waybill.server.routing.Liveness;
 import io.waybill.server.routing.ReplyCache;
 import io.waybill.server.routing.Router;
@@ -106,7 +105,7 @@ final class FakeNode implements Messenger, Backend, AutoCloseable {
                 request -> request.name().isEmpty() ? null : request.table(),
                 request -> tablesMayBeIdle ? request.with(Map.of(TableReads.IF_IDLE, "true")) : null,
                 new Scheduler(
-                        new Jvm(Threads.nextRounds(vertx)) {
+                        new Jvm() {
                             @Override
                             public long runnable() {
                                 return busy ? Long.MAX_VALUE : 0;

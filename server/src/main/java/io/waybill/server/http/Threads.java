@@ -1,13 +1,8 @@
 package io.waybill.server.http;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-
-import com.google.common.collect.Streams;
 import io.vertx.core.Context;
 import io.vertx.core.Vertx;
-import io.vertx.core.internal.VertxInternal;
 import java.lang.management.ManagementFactory;
-import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
 import jdk.management.VirtualThreadSchedulerMXBean;
@@ -49,15 +44,6 @@ public final class Threads {
         }
         SPARED.increment();
         return task -> context.runOnContext(_ -> task.run());
-    }
-
-    /** For each event loop, what runs a task in its next round. A task that is not scheduled would run in this one. */
-    public static List<Executor> nextRounds(Vertx vertx) {
-        return Streams.stream(((VertxInternal) vertx).nettyEventLoopGroup())
-                .<Executor>map(loop -> task -> {
-                    var _ = loop.schedule(task, 0, NANOSECONDS);
-                })
-                .toList();
     }
 
     /** Where to do work that never blocks, and that takes time in proportion to a message's size. */

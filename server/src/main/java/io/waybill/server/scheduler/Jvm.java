@@ -1,16 +1,18 @@
 package io.waybill.server.scheduler;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.netty.util.concurrent.EventExecutor;
+import io.netty.util.internal.ThreadExecutorMap;
 import io.waybill.server.http.Threads;
 import java.lang.management.ManagementFactory;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.locks.LockSupport;
 import jdk.management.VirtualThreadSchedulerMXBean;
+import org.jspecify.annotations.Nullable;
 
 /** This process's clock, carriers and event loops. */
 public class Jvm implements Machine {
@@ -20,14 +22,7 @@ public class Jvm implements Machine {
     private static final ScheduledExecutorService TIMER = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("scheduler").daemon().factory());
 
-    private final List<Executor> nextRounds;
-
     private final int cores = usableCores();
-
-    /** @param nextRounds for each event loop, what runs a task in its next round */
-    public Jvm(List<Executor> nextRounds) {
-        this.nextRounds = nextRounds;
-    }
 
     /** A node that shares its machine sees all of the cores, and is given carrier threads for its share of them. */
     public static int usableCores() {
@@ -71,10 +66,16 @@ public class Jvm implements Machine {
     }
 
     @Override
-    public void afterRound(Runnable task) {
-        var _ = CompletableFuture.allOf(nextRounds.stream()
-                        .map(loop -> CompletableFuture.runAsync(() -> {}, loop))
-                        .toArray(CompletableFuture<?>[]::new))
-                .thenRun(task);
+    public @Nullable Executor loop() {
+        EventExecutor loop = ThreadExecutorMap.currentExecutor();
+        return loop == null ? null : new NextRound(loop);
+    }
+
+    /** A task that is not scheduled would run in this round. */
+    private record NextRound(EventExecutor loop) implements Executor {
+        @Override
+        public void execute(Runnable task) {
+            var _ = loop.schedule(task, 0, NANOSECONDS);
+        }
     }
 }

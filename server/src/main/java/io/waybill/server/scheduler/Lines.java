@@ -297,7 +297,7 @@ final class Lines {
 
     private void account(Ticket ticket, @Nullable Reply reply, long metered, long now) {
         long bytes = reply == null ? 0 : reply.content().length();
-        room.giveLoops(COST_OF_REPLY_BYTE * bytes);
+        room.giveLoop(ticket, COST_OF_REPLY_BYTE * bytes);
         spend(ticket, metered + COST_OF_REPLY_BYTE * bytes, now);
         if (!ticket.isLengthy()) {
             ticket.alike.note(false);

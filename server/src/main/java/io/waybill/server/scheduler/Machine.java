@@ -1,5 +1,8 @@
 package io.waybill.server.scheduler;
 
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
 /** All that the {@link Scheduler} knows of time and threads, so that a test can put a model in its place. */
 public interface Machine {
     long nanoTime();
@@ -18,6 +21,10 @@ public interface Machine {
     /** Runs a task in a millisecond, on a thread that may block and does not queue behind requests. */
     void soon(Runnable task);
 
-    /** Runs a task once each event loop has looked at its connections again. */
-    void afterRound(Runnable task);
+    /**
+     * Runs tasks once the calling thread's event loop has looked at its connections again. Those of one loop are equal. Null on any
+     * other thread.
+     */
+    @Nullable
+    Executor loop();
 }

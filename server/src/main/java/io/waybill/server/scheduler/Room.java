@@ -3,6 +3,9 @@ package io.waybill.server.scheduler;
 import static io.waybill.server.scheduler.Time.MICRO;
 import static io.waybill.server.scheduler.Time.MILLI;
 
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -32,8 +35,11 @@ final class Room {
     /** The requests that were chosen, and that the machine may not count yet. */
     private final AtomicInteger starting = new AtomicInteger();
 
-    /** What the loops were given when they were last asked to go round, if they have since. */
-    private final AtomicLong done = new AtomicLong();
+    /** The work that the loops were given, and may not have done. */
+    private final AtomicLong onLoops = new AtomicLong();
+
+    /** The part of that about which they have not been asked. */
+    private final Map<Executor, Long> unaskedByLoop = new HashMap<>();
 
     /** When the last of the lengthy requests that rest goes on. */
     private final AtomicLong restsUntil;
@@ -45,8 +51,7 @@ final class Room {
     /** When a lengthy request last found the cores full. */
     private volatile long restedAt;
 
-    private long given;
-    private long asked;
+    private long unasked;
     private @Nullable Bound reached;
 
     /** @param onRoom may be called on any thread */
@@ -96,15 +101,14 @@ final class Room {
 
     /** Changes are few beside a flood of reads, and loops that wait for a core go round too seldom to hold them to that. */
     boolean onLoopsFor(Ticket ticket) {
-        askLoops();
         return ticket.isChange
                 || ticket.kind == Kind.BEGUN
-                || has(Bound.LOOPS, given - done.get() < ROUND * machine.cores());
+                || has(Bound.LOOPS, onLoops.get() < ROUND * machine.cores());
     }
 
     void take(Ticket ticket) {
         starting.incrementAndGet();
-        giveLoops(ticket.isChange ? 0 : READ_ON_A_LOOP);
+        giveLoop(ticket, ticket.isChange ? 0 : READ_ON_A_LOOP);
     }
 
     /** Any thread may call this. */
@@ -127,20 +131,30 @@ final class Room {
         return machine.giveWay(restsUntil.updateAndGet(until -> now + Math.max(until - now, 0) + rest) - now);
     }
 
-    void giveLoops(long work) {
-        given += work;
-        askLoops();
+    /** Counts work that the request's event loop has yet to do. */
+    void giveLoop(Ticket ticket, long work) {
+        if (ticket.loop == null || work == 0) {
+            return;
+        }
+        onLoops.addAndGet(work);
+        unaskedByLoop.merge(ticket.loop, work, Long::sum);
+        unasked += work;
+        if (unasked >= ROUND * machine.cores() / 2) {
+            askLoops();
+        }
     }
 
-    /** They are asked when half of the room is gone, so that loops which keep up never hold a request back. */
+    /**
+     * They are asked when half of the room is gone, so that loops which keep up never hold a request back. Each gives back its own
+     * part, since among many loops on a full machine one is nearly always waiting for a core.
+     */
     private void askLoops() {
-        if (done.get() == asked && given - asked >= ROUND * machine.cores() / 2) {
-            long soFar = given;
-            asked = soFar;
-            machine.afterRound(() -> {
-                done.set(soFar);
-                onRoom.run();
-            });
-        }
+        Map<Executor, Long> parts = Map.copyOf(unaskedByLoop);
+        unaskedByLoop.clear();
+        unasked = 0;
+        parts.forEach((loop, work) -> loop.execute(() -> {
+            onLoops.addAndGet(-work);
+            onRoom.run();
+        }));
     }
 }

@@ -118,6 +118,7 @@ public final class Scheduler {
     }
 
     private CompletableFuture<Reply> enter(Ticket ticket) {
+        ticket.loop = machine.loop();
         serial.run(() -> lines.arrive(ticket, ticket.arrivedAt));
         // A connection outlives its requests, and must not keep their replies.
         AtomicReference<@Nullable Ticket> unanswered = new AtomicReference<>(ticket);

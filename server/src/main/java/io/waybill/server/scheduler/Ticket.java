@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** One request, from its arrival to its reply. What is costly to work out is done by the thread on which it arrives. */
@@ -48,6 +49,10 @@ final class Ticket {
     List<Gate> gates = List.of();
     /** The bound on its table, or on what is forwarded to its owner. */
     Gate.@Nullable Table table;
+
+    /** The event loop that received it, and so sends its reply. */
+    @Nullable
+    Executor loop;
 
     Gate.Costly alike;
     /** Where it waits. */

@@ -21,6 +21,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -193,6 +194,7 @@ final class ModelCluster extends Clock {
 
     final class Node implements Machine, Backend {
         private final Scheduler scheduler = new Scheduler(this, this, 4096);
+        private final Executor nextRound = task -> at(now, task);
         private long coreFreeAt;
         private int runnable;
 
@@ -288,8 +290,8 @@ final class ModelCluster extends Clock {
         }
 
         @Override
-        public void afterRound(Runnable task) {
-            at(now, task);
+        public Executor loop() {
+            return nextRound;
         }
     }
 

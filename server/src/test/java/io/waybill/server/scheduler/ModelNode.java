@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
 import org.apache.iceberg.catalog.Namespace;
 
@@ -118,6 +119,7 @@ final class ModelNode extends Clock implements Machine, Backend {
         @Override
         public void spend(long nanos) {}
     };
+    private final Executor nextRound = task -> spend(0, task);
     private long coreFreeAt;
     private long loopFreeAt;
     private long storageFreeAt;
@@ -166,8 +168,8 @@ final class ModelNode extends Clock implements Machine, Backend {
     }
 
     @Override
-    public void afterRound(Runnable task) {
-        spend(0, task);
+    public Executor loop() {
+        return nextRound;
     }
 
     @Override

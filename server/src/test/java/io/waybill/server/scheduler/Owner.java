@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.iceberg.catalog.Namespace;
@@ -47,6 +48,9 @@ final class Owner extends Clock implements Machine, Backend {
     final List<String> started = new ArrayList<>();
 
     final Queue<Runnable> afterRound = new ArrayDeque<>();
+    /** The one on which requests arrive from now on. */
+    Executor loop = this::afterRound;
+
     boolean coreIsTaken;
     boolean loopGoesRound = true;
     boolean endsAtOnce;
@@ -120,7 +124,11 @@ final class Owner extends Clock implements Machine, Backend {
     }
 
     @Override
-    public void afterRound(Runnable task) {
+    public Executor loop() {
+        return loop;
+    }
+
+    private void afterRound(Runnable task) {
         if (loopGoesRound) {
             task.run();
         } else {

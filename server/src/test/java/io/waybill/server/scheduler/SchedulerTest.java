@@ -294,6 +294,20 @@ class SchedulerTest {
     }
 
     @Test
+    void aLoopThatStandsStillHoldsOnlyTheRoomThatItWasGiven() {
+        node.coreIsTaken = false;
+        node.loopGoesRound = false;
+        node.sendMany(5, () -> request(LOAD_TABLE, "unlucky"));
+
+        node.loop = task -> node.at(node.now, task);
+        List<Sent> others = node.sendMany(1000, () -> request(LOAD_TABLE, "other"));
+        node.pass(1);
+
+        assertThat(node.afterRound).as("what the first loop has yet to answer").isNotEmpty();
+        assertThat(others).allMatch(sent -> sent.reply().isDone() && sent.status() == 204);
+    }
+
+    @Test
     void largeRepliesThatEndInOneRoundDoNotKeepLaterReadsOut() {
         node.coreIsTaken = false;
         node.endsAtOnce = false;
@@ -302,7 +316,7 @@ class SchedulerTest {
         List.copyOf(node.inService.values())
                 .forEach(reply -> reply.complete(new Reply(200, Map.of(), new byte[1 << 20], false)));
         node.loopGoesRound = true;
-        node.afterRound.remove().run();
+        node.afterRound.forEach(Runnable::run);
 
         Sent later = node.send(LOAD_TABLE, "later");
         node.pass(10);

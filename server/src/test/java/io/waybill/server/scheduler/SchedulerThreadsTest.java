@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -23,7 +24,13 @@ class SchedulerThreadsTest implements Backend {
     @Test
     void requestsFromManyThreadsThatHangUpAtAnyTimeAreEachServedOnceOrRefused() {
         long broken = Invariant.brokenCount();
-        Scheduler scheduler = new Scheduler(new Jvm(List.of(ForkJoinPool.commonPool())), this, 50);
+        Machine machine = new Jvm() {
+            @Override
+            public Executor loop() {
+                return ForkJoinPool.commonPool();
+            }
+        };
+        Scheduler scheduler = new Scheduler(machine, this, 50);
 
         List<Owner.Sent> all = IntStream.range(0, 20_000)
                 .parallel()
