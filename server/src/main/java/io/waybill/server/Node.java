@@ -173,7 +173,7 @@ public final class Node implements AutoCloseable {
         archiveSeals.enforce();
         access = accessControl(ledger);
         vertx = Vertx.builder()
-                .withTransport(new Acceptor(limits))
+                .withTransport(new Acceptor(limits, seams.savings()))
                 .with(new VertxOptions()
                         .setEventLoopPoolSize(limits.threads())
                         .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)))
@@ -182,7 +182,7 @@ public final class Node implements AutoCloseable {
         liveness = new Liveness(config.id(), this::memberIds, this::catchUp, raft.messenger());
         storageProbe = new StorageProbe(marks(config, storage), config.id());
         liveness.watchStorage(storageProbe::silence);
-        batching = new Batching(storageProbe::requestTime);
+        batching = new Batching(storageProbe::requestTime, seams.savings());
         metrics.watch(batching);
         healthGauges = new HealthGauges(this::healthScans);
         ClusterApi cluster = new ClusterApi(

@@ -8,14 +8,21 @@ import io.vertx.core.impl.transports.NioTransport;
 import io.vertx.core.net.TcpConfig;
 import io.vertx.core.transport.Transport;
 import io.waybill.storage.PacedPolling;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The transport of a node's HTTP port. It puts an {@link AcceptQueue} and a {@link LoopChooser} before the event loops, and paces their polling. */
 public final class Acceptor extends NioTransport implements Transport {
     private final Listener.Limits limits;
+    private final boolean packs;
 
     public Acceptor(Listener.Limits limits) {
+        this(limits, Saving.ALL);
+    }
+
+    public Acceptor(Listener.Limits limits, Set<Saving> savings) {
         this.limits = limits;
+        packs = savings.contains(Saving.FEW_LOOPS);
     }
 
     @Override
@@ -24,7 +31,10 @@ public final class Acceptor extends NioTransport implements Transport {
         bootstrap.handler(new ChannelInitializer<>() {
             @Override
             protected void initChannel(Channel port) {
-                port.pipeline().addLast(new AcceptQueue(limits), new LoopChooser(bootstrap.config()));
+                port.pipeline().addLast(new AcceptQueue(limits));
+                if (packs) {
+                    port.pipeline().addLast(new LoopChooser(bootstrap.config()));
+                }
             }
         });
     }

@@ -9,12 +9,11 @@ import io.waybill.storage.PacedPolling;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Set;
 import java.util.function.Supplier;
-import jdk.management.VirtualThreadSchedulerMXBean;
 
 /**
- * Runs a {@link BatchingPolicy} on a thread of its own, and applies it to the process's carriers and event loops. It never
- * uses more carriers than the usual number, and leaves them alone while a {@link CarrierWatchdog} has added to that.
+ * Runs a {@link BatchingPolicy} on a thread of its own, and applies it to the process's {@link Carriers} and event loops.
  */
 public final class Batching implements MeterBinder, AutoCloseable {
     private static final Duration BUSY_TICK = Duration.ofMillis(10);
@@ -23,17 +22,16 @@ public final class Batching implements MeterBinder, AutoCloseable {
     /** The kernel counts CPU in hundredths of a second, so it is read less often. */
     private static final long NANOS_PER_READING = Duration.ofMillis(200).toNanos();
 
-    private final VirtualThreadSchedulerMXBean scheduler =
-            ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class);
     private final OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     private final OwnCores cores = new OwnCores(Path.of("/proc"));
-    private final BatchingPolicy policy = new BatchingPolicy(Threads.USUAL_CARRIERS);
+    private final BatchingPolicy policy;
     private final Thread thread = Thread.ofPlatform().name("batching").daemon().unstarted(this::run);
     private final Supplier<Duration> storageTime;
 
     /** @param storageTime how long a small request to storage has lately taken */
-    public Batching(Supplier<Duration> storageTime) {
+    public Batching(Supplier<Duration> storageTime, Set<Saving> savings) {
         this.storageTime = storageTime;
+        policy = new BatchingPolicy(Carriers.USUAL, savings);
     }
 
     public void start() {
@@ -47,7 +45,7 @@ public final class Batching implements MeterBinder, AutoCloseable {
                         () -> PacedPolling.pause().toNanos() / 1e9)
                 .description("How long this node lets messages gather, which is 0 unless it is busy and short of CPU")
                 .register(registry);
-        Gauge.builder("waybill.carriers", scheduler::getParallelism)
+        Gauge.builder("waybill.carriers", Carriers::count)
                 .description("How many requests' threads may run at once")
                 .register(registry);
     }
@@ -69,7 +67,7 @@ public final class Batching implements MeterBinder, AutoCloseable {
                         Duration.ofNanos(System.nanoTime() - since),
                         Threads.started() - started,
                         Threads.spared() - spared,
-                        scheduler.getQueuedVirtualThreadCount());
+                        Carriers.queued());
                 if (policy.isBusy() && since - readAt >= NANOS_PER_READING) {
                     readAt = since;
                     policy.noteMachine(Math.max(system.getCpuLoad(), cores.load()), storageTime.get());
@@ -79,15 +77,13 @@ public final class Batching implements MeterBinder, AutoCloseable {
         } catch (InterruptedException _) {
             // The node is stopping.
         } finally {
-            apply(Threads.USUAL_CARRIERS, Duration.ZERO);
+            apply(Carriers.USUAL, Duration.ZERO);
         }
     }
 
-    private void apply(int carriers, Duration pause) {
+    private static void apply(int carriers, Duration pause) {
         PacedPolling.setPause(pause);
-        int before = scheduler.getParallelism();
-        if (before != carriers && before <= Threads.USUAL_CARRIERS) {
-            scheduler.setParallelism(carriers);
+        if (Carriers.use(carriers)) {
             // The scheduler wakes carriers only when it is given a task.
             Thread.startVirtualThread(() -> {});
         }

@@ -1,6 +1,7 @@
 package io.waybill.server.http;
 
 import java.time.Duration;
+import java.util.Set;
 
 /**
  * Decides how much a node batches its work, from the samples that {@link Batching} takes. A message that wakes a thread
@@ -35,11 +36,13 @@ final class BatchingPolicy {
     private static final double SMOOTHING = 0.25;
 
     private final int mostCarriers;
+    private final Set<Saving> savings;
     private double carriers;
     private double rate;
     private double pauseNanos;
 
-    BatchingPolicy(int mostCarriers) {
+    BatchingPolicy(int mostCarriers, Set<Saving> savings) {
+        this.savings = savings;
         this.mostCarriers = mostCarriers;
         this.carriers = mostCarriers;
     }
@@ -75,6 +78,9 @@ final class BatchingPolicy {
 
     /** A second carrier spares requests the wait for a long one. A node that pauses has made them wait already. */
     private int fewestCarriers() {
+        if (!savings.contains(Saving.FEW_CARRIERS)) {
+            return mostCarriers;
+        }
         if (pause().compareTo(NOTABLE_PAUSE) >= 0) {
             return 1;
         }
@@ -87,6 +93,6 @@ final class BatchingPolicy {
 
     /** How long the event loops that carry requests, and the rounds of the log, let messages gather. */
     Duration pause() {
-        return isBusy() ? Duration.ofNanos((long) pauseNanos) : Duration.ZERO;
+        return isBusy() && savings.contains(Saving.PAUSES) ? Duration.ofNanos((long) pauseNanos) : Duration.ZERO;
     }
 }

@@ -1,11 +1,9 @@
 package io.waybill.server.http;
 
-import java.lang.management.ManagementFactory;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import jdk.management.VirtualThreadSchedulerMXBean;
 
 /**
  * Adds threads to carry the virtual threads while no new one gets to start. Nothing takes a carrier from a virtual thread
@@ -24,9 +22,6 @@ public final class CarrierWatchdog implements AutoCloseable {
 
     private static final int TICKS_TO_GIVE_UP = 600;
     private static final int MAX_PROBES = 1 << 17;
-
-    private static final VirtualThreadSchedulerMXBean SCHEDULER =
-            ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class);
 
     private final ScheduledExecutorService ticker = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("carriers").daemon().factory());
@@ -55,7 +50,7 @@ public final class CarrierWatchdog implements AutoCloseable {
         // Loads what a tick needs, while no class loader's lock can be in the way.
         wakeScheduler();
         probe();
-        SCHEDULER.setParallelism(SCHEDULER.getParallelism());
+        var _ = Carriers.doubleUpTo(Carriers.count());
         var _ = ticker.scheduleWithFixedDelay(this::tick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
     }
 
@@ -70,16 +65,14 @@ public final class CarrierWatchdog implements AutoCloseable {
         idleTicks = started == before ? idleTicks + 1 : 0;
         helplessTicks = idleTicks == 0 ? 0 : helplessTicks;
         if (idleTicks > TICKS_TO_GROW) {
-            int carriers = SCHEDULER.getParallelism();
-            if (carriers < maxCarriers) {
-                SCHEDULER.setParallelism(Math.min(2 * carriers, maxCarriers));
-            } else if (++helplessTicks == ticksToGiveUp) {
-                whenStuck.accept("No thread of a request has started for a long time, with " + carriers + " carriers");
+            if (!Carriers.doubleUpTo(maxCarriers) && ++helplessTicks == ticksToGiveUp) {
+                whenStuck.accept(
+                        "No thread of a request has started for a long time, with " + Carriers.count() + " carriers");
             }
             wakeScheduler();
             ticksUntilShrink = TICKS_TO_SHRINK;
         } else if (ticksUntilShrink > 0 && --ticksUntilShrink == 0) {
-            SCHEDULER.setParallelism(Threads.USUAL_CARRIERS);
+            Carriers.returnToUsual();
         }
         // This tells an idle node from a stuck one.
         if (idleTicks > 0) {
@@ -94,11 +87,9 @@ public final class CarrierWatchdog implements AutoCloseable {
     private static void wakeScheduler() {
         Thread.ofPlatform().daemon().start(() -> {
             long started = Threads.started();
-            int mounted = SCHEDULER.getMountedVirtualThreadCount();
-            int probesLeft = mounted < SCHEDULER.getParallelism() ? MAX_PROBES : 0;
-            while (probesLeft-- > 0
-                    && Threads.started() == started
-                    && SCHEDULER.getMountedVirtualThreadCount() == mounted) {
+            int mounted = Carriers.mounted();
+            int probesLeft = mounted < Carriers.count() ? MAX_PROBES : 0;
+            while (probesLeft-- > 0 && Threads.started() == started && Carriers.mounted() == mounted) {
                 probe();
             }
         });

@@ -2,18 +2,12 @@ package io.waybill.server.http;
 
 import io.vertx.core.Context;
 import io.vertx.core.Vertx;
-import java.lang.management.ManagementFactory;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
-import jdk.management.VirtualThreadSchedulerMXBean;
 import org.jspecify.annotations.Nullable;
 
 /** Waking another thread costs more than handling a small message, and a large one would hold up an event loop. */
 public final class Threads {
-    /** How many carriers of virtual threads the process began with. {@link Batching} and {@link CarrierWatchdog} vary that. */
-    public static final int USUAL_CARRIERS = ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class)
-            .getParallelism();
-
     private static final LongAdder STARTED = new LongAdder();
 
     public static final Executor VIRTUAL = task -> Thread.startVirtualThread(() -> {

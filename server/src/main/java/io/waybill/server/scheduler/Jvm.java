@@ -5,20 +5,16 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.internal.ThreadExecutorMap;
+import io.waybill.server.http.Carriers;
 import io.waybill.server.http.Threads;
-import java.lang.management.ManagementFactory;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.locks.LockSupport;
-import jdk.management.VirtualThreadSchedulerMXBean;
 import org.jspecify.annotations.Nullable;
 
 /** This process's clock, carriers and event loops. */
 public class Jvm implements Machine {
-    private static final VirtualThreadSchedulerMXBean CARRIERS =
-            ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class);
-
     private static final ScheduledExecutorService TIMER = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("scheduler").daemon().factory());
 
@@ -26,7 +22,7 @@ public class Jvm implements Machine {
 
     /** A node that shares its machine sees all of the cores, and is given carrier threads for its share of them. */
     public static int usableCores() {
-        return Math.min(Runtime.getRuntime().availableProcessors(), Threads.USUAL_CARRIERS);
+        return Math.min(Runtime.getRuntime().availableProcessors(), Carriers.USUAL);
     }
 
     @Override
@@ -41,7 +37,7 @@ public class Jvm implements Machine {
 
     @Override
     public long runnable() {
-        return CARRIERS.getQueuedVirtualThreadCount() + CARRIERS.getMountedVirtualThreadCount();
+        return Carriers.runnable();
     }
 
     @Override

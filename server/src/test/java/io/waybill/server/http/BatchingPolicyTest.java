@@ -3,6 +3,7 @@ package io.waybill.server.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -10,7 +11,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class BatchingPolicyTest {
     private static final Duration TICK = Duration.ofMillis(10);
 
-    private BatchingPolicy policy = new BatchingPolicy(8);
+    private BatchingPolicy policy = new BatchingPolicy(8, Saving.ALL);
 
     @ParameterizedTest
     @CsvSource({
@@ -37,7 +38,7 @@ class BatchingPolicyTest {
     @ParameterizedTest
     @CsvSource({"8, 4000, 2", "8, 500, 8", "1, 4000, 1"})
     void onlyABusyNodeGivesUpTheCarriersThatItDoesNotNeed(int most, int requestsPerSecond, int kept) {
-        policy = new BatchingPolicy(most);
+        policy = new BatchingPolicy(most, Saving.ALL);
         sample(100, requestsPerSecond / 100, 0);
 
         assertThat(policy.carriers()).isEqualTo(kept);
@@ -67,6 +68,17 @@ class BatchingPolicyTest {
         sample(1, 0, 1);
 
         assertThat(policy.carriers()).isEqualTo(8);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"PAUSES, 8, true", "FEW_CARRIERS, 2, false", "FEW_LOOPS, 8, false"})
+    void eachSavingWorksWithoutTheOthers(Saving only, int carriers, boolean pauses) {
+        policy = new BatchingPolicy(8, Set.of(only));
+        policy.noteMachine(0.9, Duration.ofMillis(30));
+        sample(100, 40, 0);
+
+        assertThat(policy.carriers()).isEqualTo(carriers);
+        assertThat(policy.pause().isPositive()).isEqualTo(pauses);
     }
 
     private void sample(int times, long started, long queued) {

@@ -15,12 +15,12 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -29,17 +29,18 @@ class LoopChooserTest {
     private static final int LOOPS = 3;
 
     private final Listener.Limits limits = new Listener.Limits(LOOPS, 10_000, 1 << 30);
-    private final Vertx vertx = Vertx.builder()
-            .withTransport(new Acceptor(limits))
-            .with(new VertxOptions().setEventLoopPoolSize(LOOPS))
-            .build();
+    private final List<Vertx> started = new ArrayList<>();
     private final BlockingQueue<Thread> servers = new LinkedBlockingQueue<>();
     private final CountDownLatch held = new CountDownLatch(1);
     private final List<Socket> sockets = new ArrayList<>();
     private int port;
 
-    @BeforeEach
-    void listen() throws IOException {
+    private void listen(Set<Saving> savings) throws IOException {
+        Vertx vertx = Vertx.builder()
+                .withTransport(new Acceptor(limits, savings))
+                .with(new VertxOptions().setEventLoopPoolSize(LOOPS))
+                .build();
+        started.add(vertx);
         Route route = Route.instant("GET /note", Route.Access.ANYONE, call -> {
             servers.add(Thread.currentThread());
             if (call.query().containsKey("hold")) {
@@ -61,12 +62,13 @@ class LoopChooserTest {
         for (Socket socket : sockets) {
             socket.close();
         }
-        vertx.close().await();
+        started.forEach(vertx -> vertx.close().await());
     }
 
     /** Loops that took turns would never serve two in a row. A cold or starved loop may count as full for a while. */
     @Test
     void connectionsShareALoopThatHasRoom() throws Exception {
+        listen(Saving.ALL);
         List<Thread> served = new ArrayList<>();
         boolean hasShared = false;
         while (!hasShared && served.size() < 1000) {
@@ -81,6 +83,7 @@ class LoopChooserTest {
 
     @Test
     void aLoopThatIsStuckDoesNotKeepNewConnectionsFromTheOthers() throws Exception {
+        listen(Saving.ALL);
         send("?hold=true");
         Thread stuck = servers.take();
 
@@ -91,6 +94,18 @@ class LoopChooserTest {
         }
 
         assertThat(other).isNotEqualTo(stuck);
+    }
+
+    @Test
+    void withoutPackingTheLoopsTakeTurns() throws Exception {
+        listen(Set.of());
+        List<Thread> served = new ArrayList<>();
+        while (served.size() < LOOPS) {
+            send("");
+            served.add(servers.take());
+        }
+
+        assertThat(served).doesNotHaveDuplicates();
     }
 
     private void send(String query) throws IOException {
