@@ -25,7 +25,7 @@ final class LoopPacking {
     /** A loop that has not taken its sample for so long is full. */
     private static final long LATE_NANOS = 5 * PERIOD.toNanos() / 2;
 
-    /** Halves a full loop's connections in under a second. */
+    /** Of the connections that were used. It halves those of a full loop in under a second. */
     private static final double SHED_IN_A_PERIOD = 0.1;
 
     private static final int JOINED_IN_A_PERIOD = 4;
@@ -60,12 +60,15 @@ final class LoopPacking {
         return chosen;
     }
 
-    private boolean isBusy() {
+    /** Clients that open many connections cost enough handshakes, and their crowd would spread the loops again anyway. */
+    private boolean isWorthJoining() {
         int requests = 0;
+        int newcomers = 0;
         for (Loop loop : loops) {
             requests += loop.lastRequests;
+            newcomers += loop.lastNewcomers;
         }
-        return requests >= FEWEST_REQUESTS_TO_JOIN;
+        return requests >= FEWEST_REQUESTS_TO_JOIN && newcomers <= JOINED_IN_A_PERIOD;
     }
 
     /** One event loop, which alone calls these methods. */
@@ -76,6 +79,9 @@ final class LoopPacking {
         private volatile double usage;
         private volatile long sampledAt = clock.getAsLong();
         private volatile int lastRequests;
+        /** Its arrivals less the connections that it moved, so that the sum over all loops is what clients opened unasked. */
+        private volatile int lastNewcomers;
+
         private long cpuNanos;
         private int requests;
         private int toMove;
@@ -92,7 +98,7 @@ final class LoopPacking {
             usage = (usage + (isLate() ? 1 : Math.min(1, used))) / 2;
             this.cpuNanos = cpuNanos;
             sampledAt = now;
-            arrivals.set(0);
+            lastNewcomers = arrivals.getAndSet(0) - Math.min(requests, toMove);
             lastRequests = requests;
             requests = 0;
             toMove = movesDue();
@@ -100,8 +106,7 @@ final class LoopPacking {
 
         /** Counts a request, and says whether its connection should end with it. */
         boolean shouldMoveAfterRequest() {
-            requests++;
-            return toMove-- > 0;
+            return ++requests <= toMove;
         }
 
         void closed() {
@@ -111,10 +116,10 @@ final class LoopPacking {
         private int movesDue() {
             for (Loop other : loops) {
                 if (usage > SHEDS_ABOVE && other.load() < ROOM_BELOW && connections.get() > 1) {
-                    return (int) Math.ceil(SHED_IN_A_PERIOD * connections.get());
+                    return (int) Math.ceil(SHED_IN_A_PERIOD * Math.min(connections.get(), lastRequests));
                 }
                 if (other.index < index && other.load() + usage < JOINED_BELOW) {
-                    return isBusy() ? JOINED_IN_A_PERIOD : 0;
+                    return isWorthJoining() ? JOINED_IN_A_PERIOD : 0;
                 }
             }
             return 0;

@@ -14,6 +14,7 @@ class LoopPackingTest {
     private static final int CLIENTS = 400;
 
     private long now;
+    private int newcomersInAPeriod;
     private final LoopPacking packing = new LoopPacking(() -> now);
     private final List<LoopPacking.Loop> loops =
             Stream.generate(packing::add).limit(8).toList();
@@ -48,6 +49,36 @@ class LoopPackingTest {
     }
 
     @Test
+    void nobodyIsMovedToSaveALoopWhileClientsOpenManyConnections() {
+        connect();
+        newcomersInAPeriod = 10;
+
+        assertThat(run(0.25, 5)).isZero();
+    }
+
+    @Test
+    void aFullLoopGoesByItsConnectionsThatAreUsed() {
+        LoopPacking.Loop full = loops.getFirst();
+        for (int period = 0; period < 300; period++) {
+            IntStream.range(0, 10).forEach(_ -> assertThat(packing.choose()).isEqualTo(full));
+            now += PERIOD;
+            loops.forEach(loop -> loop.sample(0));
+        }
+
+        long moved = 0;
+        for (int period = 1; period <= 5; period++) {
+            now += PERIOD;
+            loops.subList(1, 8).forEach(loop -> loop.sample(0));
+            full.sample(period * PERIOD);
+            moved = IntStream.range(0, 300)
+                    .filter(_ -> full.shouldMoveAfterRequest())
+                    .count();
+        }
+
+        assertThat(moved).as("of 300 requests on 3,000 connections").isEqualTo(30);
+    }
+
+    @Test
     void aLoopThatStandsStillGetsNoNewConnection() {
         assertThat(packing.choose().index).isZero();
 
@@ -67,6 +98,7 @@ class LoopPackingTest {
         int moves = 0;
         for (long end = now + seconds * 1_000_000_000L; now < end; ) {
             List<Double> loads = loads(cores);
+            IntStream.range(0, newcomersInAPeriod).forEach(_ -> packing.choose().closed());
             now += PERIOD;
             for (LoopPacking.Loop loop : loops) {
                 cpuNanos[loop.index] += (long) (Math.min(1, loads.get(loop.index)) * PERIOD);
