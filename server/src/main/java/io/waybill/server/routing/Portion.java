@@ -20,8 +20,8 @@ final class Portion {
     /** In a tick, the portion changes by this times the difference in fullness. */
     private static final double PACE = 0.05;
 
-    /** For so many ticks a node may be the first to feel a pause or a burst that all have, or the last. */
-    private static final int PATIENCE = 5;
+    /** For so many ticks its dry runs remember one stall, or it may be the first to feel a burst that all have. */
+    private static final int PATIENCE = 10;
 
     /** The heirs are busy with cold tables for a while, and a queue that has drained leaves a lull. */
     private static final int REST = 30;

@@ -164,16 +164,21 @@ final class Share {
         if (restLeft > 0) {
             restLeft--;
         } else {
-            double step = Math.min(earned * GROWTH, STEP * Math.max(1, spare / Portion.LEVEL));
+            // A cold node cannot know what it can carry until it has tried, and a warm one is no worse than it was.
+            double most = spare > 0 && seconds() > COLD_SECONDS ? FULL_WEIGHT : earned * GROWTH;
+            double step = Math.min(most, STEP * Math.max(1, spare / Portion.LEVEL));
             earned = Math.clamp(earned + step, FIRST_WEIGHT, FULL_WEIGHT);
             grewSinceCut = true;
         }
     }
 
+    private int seconds() {
+        return (int) Math.ceilDiv(servedTicks * Canary.TICK.toMillis(), 1000);
+    }
+
     private Load load(Meter.Reading cpu) {
-        int seconds = (int) Math.ceilDiv(servedTicks * Canary.TICK.toMillis(), 1000);
         int weight = (int) Math.ceil(earned() * portion.get());
-        return new Load(weight, seconds, canary.delayNanos(), (int) (1000 * cpu.worked()), fullness(cpu));
+        return new Load(weight, seconds(), canary.delayNanos(), (int) (1000 * cpu.worked()), fullness(cpu));
     }
 
     /** Of an even number it is the lower, so that the slower of two nodes is held to the faster. */

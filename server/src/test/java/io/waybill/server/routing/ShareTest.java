@@ -233,6 +233,20 @@ class ShareTest {
     }
 
     @Test
+    void andAWarmOneSooner() {
+        forEachSeed((cluster, node) -> {
+            cluster.work = 18;
+            cluster.retries = true;
+            node.cutOff = true;
+            cluster.run(30);
+            node.cutOff = false;
+            cluster.run(8);
+
+            assertThat(node.highest).isGreaterThan(80);
+        });
+    }
+
+    @Test
     void aColdNodeTakesNoMoreThanItCanServeThoughTheOthersAreAsLate() {
         forEachSeed((cluster, node) -> {
             cluster.work = 24;
