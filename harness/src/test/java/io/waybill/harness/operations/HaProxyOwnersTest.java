@@ -96,6 +96,18 @@ class HaProxyOwnersTest {
         assertThat(reachedBy(method, path)).containsOnly("north");
     }
 
+    @Test
+    void aRefusalThatWasForwardedTeachesItTheNextOwner() throws Exception {
+        send("GET", TABLE);
+        owners = _ -> "north";
+        failure = 429;
+        failing = "south";
+
+        assertThat(send("GET", TABLE)).isEqualTo(429);
+
+        assertThat(reachedBy("GET", TABLE)).containsOnly("north");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"/v1/config", TABLE + "/sign"})
     void whatAnyNodeServesStaysSpread(String path) throws Exception {

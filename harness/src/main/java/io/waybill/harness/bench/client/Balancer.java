@@ -9,6 +9,7 @@ import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.internal.VertxInternal;
 import io.waybill.protocol.Headers;
+import io.waybill.protocol.Problem;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
@@ -128,8 +129,10 @@ public final class Balancer implements AutoCloseable {
             return;
         }
         nodesById.put(id, node);
-        if (answer.succeeded() && OWNED.matcher(path).matches()) {
-            ownersByPath.put(path, requireNonNullElse(answer.headers().apply(Headers.OWNER), id));
+        String owner = answer.headers().apply(Headers.OWNER);
+        boolean isOwnersRefusal = owner != null && answer.status() == Problem.OVERLOADED.status();
+        if ((answer.succeeded() || isOwnersRefusal) && OWNED.matcher(path).matches()) {
+            ownersByPath.put(path, requireNonNullElse(owner, id));
         }
     }
 
