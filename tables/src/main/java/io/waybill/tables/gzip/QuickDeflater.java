@@ -8,6 +8,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Deflates a short text that the next commit will change, several times as fast as zlib does. It takes the first long
@@ -28,6 +29,10 @@ public final class QuickDeflater {
     private static final int END_OF_BLOCK = 256;
     private static final int LAST_FIXED_BLOCK = 0b011;
     private static final int MOST_HASH_BITS = 11;
+
+    /** By symbol: its code, and in the lowest byte that code's length. */
+    private static final int[] CODES =
+            IntStream.range(0, 288).map(QuickDeflater::codeOf).toArray();
 
     /** Its arrays come to several times a usual text, so they are used again. */
     private static final Spares<QuickDeflater> IDLE = new Spares<>(QuickDeflater::new);
@@ -89,23 +94,23 @@ public final class QuickDeflater {
             lastSeen[hash(at)] = (short) at;
         }
         put(FIXED_BLOCK, 3);
-        int at = start;
-        while (at < end) {
-            int length = 0;
-            int earlier = 0;
-            if (at <= lastHashed) {
-                int slot = hash(at);
-                earlier = lastSeen[slot];
-                lastSeen[slot] = (short) at;
-                length = earlier < at ? commonLength(earlier, at) : 0;
-            }
-            if (length >= LEAST_MATCH) {
+        int written = start;
+        for (int at = start; at <= lastHashed; ) {
+            int slot = hash(at);
+            int earlier = lastSeen[slot];
+            lastSeen[slot] = (short) at;
+            // Random digits often agree in one byte, and the processor would guess that branch wrongly.
+            if ((int) (long) LONGS.get(in, earlier) == (int) (long) LONGS.get(in, at) && earlier < at) {
+                int length = commonLength(earlier, at);
+                putLiterals(written, at);
                 putMatch(length, at - earlier);
                 at += length;
+                written = at;
             } else {
-                putSymbol(in[at++] & 0xFF);
+                at++;
             }
         }
+        putLiterals(written, end);
         putSymbol(END_OF_BLOCK);
         // An empty stored block, which ends on a byte.
         put(0, 3);
@@ -120,8 +125,22 @@ public final class QuickDeflater {
 
     private int commonLength(int earlier, int at) {
         int most = Math.min(MOST_MATCH, end - at);
-        int differsAt = in[earlier] != in[at] ? 0 : Arrays.mismatch(in, earlier, earlier + most, in, at, at + most);
+        int differsAt = Arrays.mismatch(in, earlier, earlier + most, in, at, at + most);
         return differsAt < 0 ? most : differsAt;
+    }
+
+    /** Four codes go out in one write. */
+    private void putLiterals(int from, int to) {
+        for (int at = from; at < to; ) {
+            long codes = 0;
+            int length = 0;
+            for (int last = Math.min(to, at + 4); at < last; at++) {
+                int code = CODES[in[at] & 0xFF];
+                codes |= (long) (code >> Byte.SIZE) << length;
+                length += code & 0xFF;
+            }
+            put(codes, length);
+        }
     }
 
     /** Both numbers are written as a symbol for their highest bits, and then their other bits. */
@@ -133,7 +152,7 @@ public final class QuickDeflater {
 
         above = distance - 1;
         extra = Math.max(0, highestBit(above) - 1);
-        putCode(2 * extra + (above >> extra), 5);
+        put(reversed(2 * extra + (above >> extra), 5), 5);
         put(above & ((1 << extra) - 1), extra);
     }
 
@@ -141,22 +160,25 @@ public final class QuickDeflater {
         return Integer.SIZE - 1 - Integer.numberOfLeadingZeros(value);
     }
 
-    /** The table in section 3.2.6. */
     private void putSymbol(int symbol) {
+        put(CODES[symbol] >> Byte.SIZE, CODES[symbol] & 0xFF);
+    }
+
+    /** The table in section 3.2.6. */
+    private static int codeOf(int symbol) {
         if (symbol < 144) {
-            putCode(0x30 + symbol, 8);
+            return reversed(0x30 + symbol, 8) << Byte.SIZE | 8;
         } else if (symbol < 256) {
-            putCode(0x190 + symbol - 144, 9);
+            return reversed(0x190 + symbol - 144, 9) << Byte.SIZE | 9;
         } else if (symbol < 280) {
-            putCode(symbol - 256, 7);
-        } else {
-            putCode(0xC0 + symbol - 280, 8);
+            return reversed(symbol - 256, 7) << Byte.SIZE | 7;
         }
+        return reversed(0xC0 + symbol - 280, 8) << Byte.SIZE | 8;
     }
 
     /** Codes start with their highest bit, and all other numbers with their lowest. */
-    private void putCode(int code, int length) {
-        put(Integer.reverse(code) >>> (Integer.SIZE - length), length);
+    private static int reversed(int code, int length) {
+        return Integer.reverse(code) >>> (Integer.SIZE - length);
     }
 
     private void put(long value, int length) {

@@ -114,6 +114,15 @@ public final class Segment {
                 : of(QuickDeflater.deflate(before, text), before, text);
     }
 
+    /** One segment with both texts. The other must have been compressed against the end of this one, or alone. */
+    public Segment followedBy(Segment next) {
+        return new Segment(
+                Bytes.concat(blocks, next.blocks),
+                before,
+                length + next.length,
+                Crc.multiply(crc, next.crcShift) ^ next.crc);
+    }
+
     public byte[] before() {
         return before;
     }

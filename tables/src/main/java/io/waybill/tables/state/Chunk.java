@@ -1,6 +1,7 @@
 package io.waybill.tables.state;
 
 import io.waybill.tables.gzip.Segment;
+import io.waybill.tables.memory.Content;
 import io.waybill.tables.memory.Reservation;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -183,14 +184,26 @@ record Chunk(long[] ordinals, long[] snapshotIds, int[] ends, Segment segment, b
 
     /** The text that such a chunk would have. Nothing follows a list's tail, so it needs no more. */
     static Segment ofTail(@Nullable Chunk previous, List<Entry> entries) {
+        return Segment.quicklyAfter(endingOf(previous), joined(previous != null, entries));
+    }
+
+    /** The same for a tail whose first so many entries have been compressed already. */
+    static Segment ofTail(Segment start, int count, List<Entry> entries) {
+        byte[] text = Content.of(joined(false, entries.subList(Math.max(0, count - ENDING_ENTRIES), count)))
+                .bytes();
+        byte[] ending = Arrays.copyOfRange(text, Math.max(0, text.length - MAX_ENDING_BYTES), text.length);
+        return start.followedBy(Segment.quicklyAfter(ending, joined(true, entries.subList(count, entries.size()))));
+    }
+
+    private static List<byte[]> joined(boolean startsWithComma, List<Entry> entries) {
         List<byte[]> text = new ArrayList<>(2 * entries.size());
         for (Entry entry : entries) {
-            if (previous != null || !text.isEmpty()) {
+            if (startsWithComma || !text.isEmpty()) {
                 text.add(COMMA);
             }
             text.add(entry.json());
         }
-        return Segment.quicklyAfter(endingOf(previous), text);
+        return text;
     }
 
     private static byte[] endingOf(@Nullable Chunk chunk) {
@@ -229,6 +242,10 @@ record Chunk(long[] ordinals, long[] snapshotIds, int[] ends, Segment segment, b
     }
 
     boolean mayFollow(@Nullable Chunk previous) {
+        return mayFollow(segment, previous);
+    }
+
+    static boolean mayFollow(Segment segment, @Nullable Chunk previous) {
         return segment.standsAlone() || (previous != null && Arrays.equals(previous.ending, segment.before()));
     }
 

@@ -45,8 +45,11 @@ public final class HistoryList {
     private final long tailBytes;
     private final int size;
 
-    /** The first reply that needs it makes it, and versions that leave this list alone share it. */
-    private volatile @Nullable Segment compressedTail;
+    /** The first reply that needs it makes it. Later versions inherit it, and compress only the entries that they add. */
+    private volatile @Nullable Compressed compressedTail;
+
+    /** The first so many entries of a tail. */
+    private record Compressed(Segment text, int entries) {}
 
     private HistoryList(
             @Nullable UnreadHistory unread, List<Chunk> chunks, long chunkWeight, List<Entry> tail, int size) {
@@ -56,6 +59,12 @@ public final class HistoryList {
         this.tail = tail;
         this.tailBytes = Entry.length(tail);
         this.size = size;
+    }
+
+    /** For a new list whose tail begins with all of another's. */
+    private HistoryList continuing(HistoryList earlier) {
+        compressedTail = earlier.compressedTail;
+        return this;
     }
 
     static HistoryList of(UnreadHistory unread) {
@@ -129,7 +138,7 @@ public final class HistoryList {
             return this;
         }
         List<Chunk> all = allChunks();
-        return new HistoryList(null, all, Chunk.weigh(all), tail, size);
+        return new HistoryList(null, all, Chunk.weigh(all), tail, size).continuing(this);
     }
 
     /** Throws {@link Superseded} if {@link #streamFrom} may have passed over an entry that a version has. */
@@ -219,7 +228,7 @@ public final class HistoryList {
         open.addAll(tail);
         open.addAll(entries);
         if (!Chunk.Size.SMALL.isReachedBy(Entry.length(open) - open.getLast().json().length, open.size() - 1)) {
-            return new HistoryList(unread, chunks, chunkWeight, open, size + entries.size());
+            return new HistoryList(unread, chunks, chunkWeight, open, size + entries.size()).continuing(this);
         }
         List<Chunk> sealed = Chunk.extend(chunks, open.subList(0, open.size() - 1));
         return new HistoryList(unread, sealed, Chunk.weigh(sealed), List.of(open.getLast()), size + entries.size());
@@ -395,13 +404,22 @@ public final class HistoryList {
             previous = chunk;
         }
         if (!tail.isEmpty()) {
-            Segment last = compressedTail;
-            if (last == null) {
-                last = Chunk.ofTail(previous, tail);
-                compressedTail = last;
-            }
-            renderTo(out, previous, last);
+            renderTo(out, previous, tailAfter(previous));
         }
+    }
+
+    private Segment tailAfter(@Nullable Chunk previous) {
+        Compressed known = compressedTail;
+        Segment text;
+        if (known == null || !Chunk.mayFollow(known.text, previous)) {
+            text = Chunk.ofTail(previous, tail);
+        } else if (known.entries < tail.size()) {
+            text = Chunk.ofTail(known.text, known.entries, tail);
+        } else {
+            return known.text;
+        }
+        compressedTail = new Compressed(text, tail.size());
+        return text;
     }
 
     private static void renderTo(List<Segment> out, @Nullable Chunk previous, Segment next) {
@@ -455,7 +473,8 @@ public final class HistoryList {
         }
         List<Chunk> kept = cutter.finish();
         List<Entry> open = retain(tail, test);
-        return new HistoryList(null, kept, Chunk.weigh(kept), open, Chunk.count(kept) + open.size());
+        HistoryList list = new HistoryList(null, kept, Chunk.weigh(kept), open, Chunk.count(kept) + open.size());
+        return open.size() == tail.size() ? list.continuing(this) : list;
     }
 
     private static List<Entry> retain(List<Entry> entries, LongPredicate test) {

@@ -1,10 +1,9 @@
 package io.waybill.tables.state;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import com.google.common.primitives.Bytes;
 import java.util.Set;
 import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.SnapshotSummary;
@@ -22,7 +21,7 @@ public final class WriteModes {
             .with(TableProperties.UPDATE_MODE, "merge-on-read")
             .with(TableProperties.MERGE_MODE, "merge-on-read");
 
-    private static final byte[] TOTAL = ("\"" + SnapshotSummary.TOTAL_EQ_DELETES_PROP + "\":\"").getBytes(UTF_8);
+    private static final String TOTAL = "\"" + SnapshotSummary.TOTAL_EQ_DELETES_PROP + "\":\"";
 
     /** For heads that would have to be decompressed. Versions that leave a branch alone share its object. */
     private final Cache<SnapshotRef, Boolean> olderHeads =
@@ -64,7 +63,8 @@ public final class WriteModes {
 
     /** The catalog wrote the JSON, without spaces. A wrong total costs a statement a refusal, and no row. */
     private static boolean countsEqualityDeletes(Entry snapshot) {
-        int at = Bytes.indexOf(snapshot.json(), TOTAL);
-        return at >= 0 && snapshot.json()[at + TOTAL.length] != '0';
+        // The JVM searches a string many bytes at a time.
+        int at = new String(snapshot.json(), ISO_8859_1).indexOf(TOTAL);
+        return at >= 0 && snapshot.json()[at + TOTAL.length()] != '0';
     }
 }

@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waybill.tables.gzip.Segment;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -64,6 +66,22 @@ class HistoryListTest {
         list.renderTo(rendered);
         assertThat(Segment.gzip(rendered).length())
                 .isLessThan(Segment.compressed(Segment.join(rendered).bytes()).size() * 4L / 3);
+    }
+
+    @Test
+    void aVersionCompressesOnlyTheEntryThatItAdds() {
+        HistoryList list = HistoryList.sealed(entries(0, 10, new Random(1)).stream());
+        byte[] earlier = {};
+        for (long n = 10; n < 20; n++) {
+            // As in a full log, which loses an entry for each that it gains.
+            list = list.plus(List.of(LogPage.snapshotEntry(n, n, n))).minus(List.of(n < 15 ? n - 10 : -1));
+            List<Segment> rendered = new ArrayList<>();
+            list.renderTo(rendered);
+            byte[] tail = Segment.join(rendered).chunks().getLast();
+
+            assertThat(Arrays.copyOf(tail, earlier.length)).isEqualTo(earlier);
+            earlier = tail;
+        }
     }
 
     private static List<Entry> entries(long first, int count, Random random) {

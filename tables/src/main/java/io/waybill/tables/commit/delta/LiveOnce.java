@@ -1,8 +1,7 @@
 package io.waybill.tables.commit.delta;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
-import com.google.common.collect.Sets;
+import static java.util.Objects.requireNonNull;
+
 import io.waybill.protocol.FileNames;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.commit.fileguard.Census;
@@ -10,8 +9,10 @@ import io.waybill.tables.manifest.FileEntry;
 import io.waybill.tables.manifest.Manifest;
 import io.waybill.tables.manifest.Manifests;
 import io.waybill.tables.state.Draft;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -22,6 +23,14 @@ import org.jspecify.annotations.Nullable;
  * are in the table, so the status is one at which no writer deletes them.
  */
 public final class LiveOnce {
+    /** Those of one file. */
+    private static final class Entries {
+        int dropped;
+        int kept;
+        int added;
+        boolean isRemoved;
+    }
+
     private LiveOnce() {}
 
     /**
@@ -35,34 +44,36 @@ public final class LiveOnce {
             List<FileEntry> written,
             List<Manifest> carried,
             Manifests manifests) {
-        Multiset<String> dropped = HashMultiset.create();
-        before.forEach(file -> dropped.add(identityOf(file)));
-        Multiset<String> kept = HashMultiset.create();
-        Multiset<String> added = HashMultiset.create();
-        Set<String> removed = new HashSet<>();
+        Map<String, Entries> files = HashMap.newHashMap(Math.max(before.size(), written.size()));
+        for (FileEntry file : before) {
+            files.computeIfAbsent(identityOf(file), _ -> new Entries()).dropped++;
+        }
         for (FileEntry file : written) {
+            Entries entries = files.computeIfAbsent(identityOf(file), _ -> new Entries());
             if (file.wasDeletedBy(snapshotId)) {
-                removed.add(identityOf(file));
+                entries.isRemoved = true;
+            } else if (file.isLive() && file.wasAddedBy(snapshotId)) {
+                entries.added++;
             } else if (file.isLive()) {
-                (file.wasAddedBy(snapshotId) ? added : kept).add(identityOf(file));
+                entries.kept++;
             }
         }
-        for (String file : kept.elementSet()) {
-            if (removed.contains(file)) {
+        Set<String> unaccounted = new HashSet<>();
+        files.forEach((file, entries) -> {
+            if (entries.isRemoved && entries.kept > 0) {
                 throw staysLive(snapshotId, file);
             }
-        }
-        for (String file : Sets.union(kept.elementSet(), dropped.elementSet())) {
-            if (kept.count(file) + added.count(file) > Math.max(1, dropped.count(file))) {
+            if (entries.kept + entries.dropped > 0 && entries.kept + entries.added > Math.max(1, entries.dropped)) {
                 throw liveTwice(snapshotId, file);
             }
-        }
-        Set<String> unaccounted = Sets.difference(Sets.union(removed, kept.elementSet()), dropped.elementSet())
-                .immutableCopy();
+            if (entries.dropped == 0 && (entries.isRemoved || entries.kept > 0)) {
+                unaccounted.add(file);
+            }
+        });
         requireNoneIn(
                 carried,
                 unaccounted,
-                file -> removed.contains(identityOf(file))
+                file -> requireNonNull(files.get(identityOf(file))).isRemoved
                         ? staysLive(snapshotId, file.path())
                         : liveTwice(snapshotId, file.path()),
                 manifests);
