@@ -4,12 +4,15 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Lists;
 import io.waybill.catalog.Platform;
+import io.waybill.catalog.names.Copies;
 import io.waybill.ledger.Ledger;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.memory.NoRoom;
 import io.waybill.tables.memory.WorkingMemory;
 import io.waybill.tables.state.Draft;
 import io.waybill.tables.state.Head;
+import io.waybill.tables.state.KnownDirectories;
+import io.waybill.tables.state.Lineage;
 import io.waybill.tables.state.ListKind;
 import io.waybill.tables.state.Superseded;
 import io.waybill.tables.state.TableState;
@@ -94,8 +97,12 @@ public final class CacheWarmer {
         Lane lane = lanes.keep(tableId);
         try {
             var _ = memory.run(() -> {
+                boolean isNew = lane.cachedVersion() == 0;
                 TableState table = lane.committed();
                 Draft next = table == null ? null : lane.draftOn(table);
+                if (table != null && next != null && isNew) {
+                    readForGuards(lane, table, next.lineage());
+                }
                 if (table != null && next != null && next.snapshotsInFile() <= MAX_SNAPSHOTS) {
                     next.readAheadInto(table);
                 }
@@ -105,5 +112,13 @@ public final class CacheWarmer {
             // It stays cold, and its owner reports whatever is wrong with it.
         }
         return lane.weight();
+    }
+
+    /** Asks what the first commit's guards will. Those rows seldom change, and on a cold table each is sought on the disk. */
+    private void readForGuards(Lane lane, TableState table, Lineage lineage) {
+        lane.readQuietRows();
+        var _ = lineage.ancestry().beganWithoutLines();
+        var _ = KnownDirectories.of(lineage).contain(table.definition().metadataDirectory() + "/");
+        var _ = Copies.sharesFilesWithOriginal(ledger.rows(), table);
     }
 }

@@ -172,6 +172,10 @@ final class Lane {
         return new Draft(tableId, table, new Overlay(quiet.over(ledger.rows()), List.of()), 0, ledger.now());
     }
 
+    void readQuietRows() {
+        quiet.readAhead(ledger.rows(), tableId);
+    }
+
     /**
      * The first queued step that gives the table a metadata file after a version. The queue may still hold older ones:
      * a step leaves it only once its thread has heard the verdict, and another node may have committed since.

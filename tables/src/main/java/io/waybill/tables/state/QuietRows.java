@@ -1,10 +1,12 @@
 package io.waybill.tables.state;
 
+import io.waybill.ledger.Condition;
 import io.waybill.ledger.Family;
 import io.waybill.ledger.ForwardingRows;
 import io.waybill.ledger.KeyTag;
 import io.waybill.ledger.Rows;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,9 +37,32 @@ public final class QuietRows {
     /** The newest first. Of two threads that add one each, one may lose its row. */
     private volatile Row[] known = {};
 
-    private record Row(int family, long stamp, boolean isNote, byte[] key, byte @Nullable [] value) {
-        boolean isAt(int otherFamily, boolean note, byte[] otherKey) {
-            return family == otherFamily && isNote == note && Arrays.equals(key, otherKey);
+    private enum Scope {
+        ROW,
+        NOTE,
+        /** All rows that begin with the key, of which there are none. */
+        PREFIX
+    }
+
+    private record Row(int family, long stamp, Scope scope, byte[] key, byte @Nullable [] value) {
+        boolean answers(int otherFamily, boolean isNote, byte[] other) {
+            int compared = scope == Scope.PREFIX ? Math.min(key.length, other.length) : other.length;
+            return family == otherFamily
+                    && isNote == (scope == Scope.NOTE)
+                    && Arrays.equals(key, 0, key.length, other, 0, compared);
+        }
+    }
+
+    /** Notes which of the kinds that every commit searches the table has no row of, as most have not. */
+    public void readAhead(Rows newest, long tableId) {
+        for (RowKind kind : List.of(RowKind.FORMER_TYPES, RowKind.HEAD_TAG_DUE, RowKind.RESPELLED)) {
+            byte[] prefix = kind.of(tableId).pack();
+            int family = Family.of(prefix);
+            long stamp = newest.stamp(family);
+            if (stamp != Rows.NO_STAMP
+                    && new Condition.Empty(prefix, kind.of(tableId).packEnd()).holds(newest)) {
+                keep(new Row(family, stamp, Scope.PREFIX, prefix, null));
+            }
         }
     }
 
@@ -65,7 +90,7 @@ public final class QuietRows {
         int family = Family.of(key);
         long stamp = rows.stamp(family);
         for (Row row : known) {
-            if (row.stamp == stamp && row.isAt(family, isNote, key)) {
+            if (row.stamp == stamp && row.answers(family, isNote, key)) {
                 return row.value;
             }
         }
@@ -73,7 +98,7 @@ public final class QuietRows {
         // A note lapses without a new stamp.
         boolean lasts = stamp != Rows.NO_STAMP && !(isNote && value != null);
         if (lasts && key.length + (value == null ? 0 : value.length) <= MAX_ROW_BYTES) {
-            keep(new Row(family, stamp, isNote, key, value));
+            keep(new Row(family, stamp, isNote ? Scope.NOTE : Scope.ROW, key, value));
         }
         return value;
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waybill.ledger.Command;
 import io.waybill.ledger.Edit;
+import io.waybill.ledger.Family;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Rows;
 import io.waybill.ledger.memory.MemoryLedger;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** What an owner keeps of a table is what its rows say. */
@@ -33,6 +35,28 @@ class ResidentStateTest {
         apply(new Edit.DeleteRange(
                 RowKind.table(TABLE).pack(), RowKind.table(TABLE).packEnd()));
         assertThat(rows().get(key)).isNull();
+    }
+
+    @Test
+    void aKindThatWasEmptyHidesNoRowThatCameLaterOrIsAnothers() {
+        byte[] earlier = RowKind.FORMER_TYPES.of(TABLE).tag('r').pack();
+        byte[] later = RowKind.RESPELLED.of(TABLE).fixed(7).pack();
+        apply(new Edit.Put(earlier, new byte[] {1}));
+        List<byte[]> others = LongStream.range(TABLE + 1, TABLE + 5000)
+                .mapToObj(id -> RowKind.RESPELLED.of(id).fixed(7).pack())
+                .toList();
+        others.forEach(key -> apply(new Edit.Put(key, new byte[] {3})));
+
+        quiet.readAhead(ledger.rows(), TABLE);
+
+        assertThat(rows().get(earlier)).containsExactly(1);
+        assertThat(rows().get(later)).isNull();
+        assertThat(others)
+                .filteredOn(key -> Family.of(key) == Family.of(later))
+                .isNotEmpty()
+                .allMatch(key -> rows().get(key) != null);
+        apply(new Edit.Put(later, new byte[] {2}));
+        assertThat(rows().get(later)).containsExactly(2);
     }
 
     @Test
