@@ -191,10 +191,14 @@ public final class AvroFile {
 
     /** A small file without its {@linkplain #stored stored form}, for a cache. */
     AvroFile recordsOnly() {
-        Supplier<InputStream> gone = () -> {
+        return new AvroFile(location, gone(location), storedBytes, requireNonNull(unpacked));
+    }
+
+    /** It is static, since a source that held the original would keep its stored form alive. */
+    private static Supplier<InputStream> gone(String location) {
+        return () -> {
             throw new IllegalStateException("Only the records of " + location + " are kept");
         };
-        return new AvroFile(location, gone, storedBytes, requireNonNull(unpacked));
     }
 
     /** Reads records that are kept in full, and reserves the memory for them. */
