@@ -14,3 +14,10 @@
 - **Fix:** an escaped `$`, `%` or `{` starts no placeholder. A name in capitals counts in more places, and `{{ name }}` anywhere. We gave variables no escape, since it would change values that have a backslash.
 - **Test:** `SettingsFileTest`, where nine new cases failed before.
 - **Left:** `\!` is read as `!`. That is the format's own escape, which Java's `Properties.store` writes.
+
+## A placeholder inside a word
+
+`prod$NAME` was still taken. Now a name of three or more characters whose letters are all in one case counts after anything but another `$`. One of mixed case cannot be told from `Outer$Inner` or a password, and stays a known issue.
+
+- **Cost:** of 200,000 random passwords of 32 printable characters, the pattern now fits 0.97%, and fitted 0.49% before. The message says how to write such a one.
+- **Test:** `SettingsFileTest`.

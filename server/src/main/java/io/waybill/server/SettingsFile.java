@@ -23,14 +23,15 @@ public final class SettingsFile {
     private static final Pattern COMMENT = Pattern.compile("[#!].*", Pattern.DOTALL);
     private static final Pattern CONTINUES = Pattern.compile("(?<!\\\\)(\\\\\\\\)*+\\\\$");
 
-    /** A shell's, Kubernetes's, Windows's or a template's. A {@code $} inside a word is left to passwords and classes. */
+    /** A shell's, Kubernetes's, Windows's or a template's. A name of mixed case inside a word is left to passwords and classes. */
     private static final Slip PLACEHOLDER = new Slip(
             String.join(
                     "|",
                     "\\$\\{.*}|\\$\\(.*\\)",
                     "(^|[/:,=@])\\$[A-Za-z_]\\w*($|[/:,.@-])",
-                    // Few passwords have a name in capitals, so that counts in more places.
-                    "(^|[/:,=@._\"'-])\\$[A-Z][A-Z0-9_]{2,}($|[/:,.@$\"'-])",
+                    // Few passwords have a name that is all in one case, so that counts anywhere. Two signs are a
+                    // process's id.
+                    "(?<!\\$)\\$([A-Z][A-Z0-9_]{2,}|[a-z][a-z0-9_]{2,})($|[/:,.@$\"'-])",
                     "^%[A-Za-z_]\\w*%($|/)",
                     "^\\{\\{.*}}$|\\{\\{[\\w .|-]+}}"),
             "has a placeholder such as ${NAME}, which nothing expands. Write the value itself."

@@ -33,6 +33,10 @@ class SettingsFileTest {
                 "{{ catalog_production_admin_secret }}",
                 "$PRODUCTION/data",
                 "prod-$PRODUCTION",
+                "prod$PRODUCTION",
+                "prod7$PRODUCTION_SECRET-1",
+                "prod$production",
+                "prod_$production",
                 "$PRODUCTION$SECRET",
                 "waybill-{{ production }}",
                 "s3://$PRODUCTION/lake",
@@ -50,10 +54,10 @@ class SettingsFileTest {
     }
 
     @Test
-    @ExpectedToFail("A $ inside a word is left to passwords and classes")
-    void aPlaceholderInsideAWordIsRefused() {
-        assertThatThrownBy(() -> load("storage.x = prod$ADMIN_SECRET", UTF_8, Map.of()))
-                .hasMessageContaining("placeholder");
+    void aRealSecretThatLooksLikeOneIsToldHowToBeWritten() throws IOException {
+        assertThatThrownBy(() -> load("", UTF_8, Map.of("WAYBILL_STORAGE_X", "k9!x$QZ7")))
+                .hasMessageContaining("put it in the file with a backslash");
+        assertThat(load("storage.x = k9!x\\$QZ7", UTF_8, Map.of()).storage()).containsEntry("x", "k9!x$QZ7");
     }
 
     @Test
@@ -93,6 +97,7 @@ class SettingsFileTest {
             strings = {
                 "pa$$word",
                 "x-$Qz7",
+                "k9$QZ7x!a",
                 "a{{b!c}}d",
                 "$2a$10$N9qo8uLO",
                 "org.example.Outer$Inner",
