@@ -3,6 +3,7 @@ package io.waybill.catalog;
 import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.reflect.Reflection;
 import io.waybill.ledger.Command;
 import io.waybill.ledger.Ledger;
@@ -206,9 +207,6 @@ class LastFileTest extends OnOneTable {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The later files may be those of a table that lives on in another catalog",
-            withExceptions = AssertionError.class)
     void theLastFileOutnumbersThoseThatADropAndAnEarlierFileGaveUp() {
         List<Long> kept = append(1);
         String earlier = catalog.load(NAME.name()).metadataFileLocation();
@@ -224,19 +222,85 @@ class LastFileTest extends OnOneTable {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Another table's file may be that of a live original",
-            withExceptions = AssertionError.class)
     void theLastFileOutnumbersTheOneThatItsSourceLeftWith() {
         append(1);
         String taken = catalog.load(NAME.name()).metadataFileLocation();
         String left = unregisterTheTable();
         overwriteAcceptingLoss(NAME.name(), taken);
-        catalog.append(NAME.name());
+        append(1);
 
         call(Operation.DROP_TABLE, "");
 
         assertThat(catalog.newestMetadataFile()).doesNotContain(left.substring(0, left.lastIndexOf('/') + 6));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"DROP_TABLE, metadata.json", "DROP_TABLE, gz.metadata.json", "UNREGISTER_TABLE, metadata.json"})
+    void theLastFileOutnumbersThoseThatAnotherCatalogGaveUp(Operation leave, String ending) {
+        TableMetadata earlier = ofAnotherCatalog();
+        writeInAnotherCatalog(earlier, "00009-given-up." + ending, 0);
+        registerFromAnotherCatalog(earlier, "moved");
+        long appended = catalog.append("moved");
+
+        assertThat(catalog.send(leave, "moved", "").status()).isLessThan(300);
+
+        assertThat(newestInFolder().snapshot(appended)).isNotNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"was only read", "has a live original", "has a live twin", "cannot read the other"})
+    void butNotThoseOfAnotherCatalogIfTheTable(String reason) {
+        TableMetadata earlier = ofAnotherCatalog();
+        long ahead = reason.equals("has a live original") ? 3_600_000 : 0;
+        String other = writeInAnotherCatalog(earlier, "00009-original.metadata.json", ahead);
+        registerFromAnotherCatalog(earlier, "copy");
+        switch (reason) {
+            case "has a live twin" -> checkState(catalog.register("twin", other).status() == 200);
+            case "cannot read the other" -> catalog.io.addFile(other, new byte[] {'{', '"'});
+            default -> {}
+        }
+        if (reason.equals("was only read")) {
+            checkState(catalog.send(Operation.COMMIT_TABLE, "copy", """
+                    {"requirements": [], "updates": [{"action": "set-properties", "updates": {"gc.enabled": "false"}}]}""").status() == 200);
+        } else {
+            catalog.append("copy");
+        }
+
+        assertThat(catalog.send(Operation.DROP_TABLE, "copy", "").status()).isEqualTo(204);
+
+        assertThat(catalog.newestMetadataFile()).isEqualTo(other);
+    }
+
+    @Test
+    @ExpectedToFail(value = "Such a table looks just like a stale copy", withExceptions = AssertionError.class)
+    void aTableThatWentBackElsewhereAndWasOnlyReadHereOutnumbersWhatItGaveUp() {
+        TableMetadata earlier = ofAnotherCatalog();
+        String givenUp = writeInAnotherCatalog(earlier, "00009-given-up.metadata.json", 0);
+        registerFromAnotherCatalog(earlier, "moved");
+
+        catalog.send(Operation.DROP_TABLE, "moved", "");
+
+        assertThat(catalog.newestMetadataFile()).isNotEqualTo(givenUp);
+    }
+
+    private TableMetadata ofAnotherCatalog() {
+        catalog.owner = catalog.newNodeThatLists(catalog.ledger, _ -> 0);
+        return TableMetadata.newTableMetadata(
+                TestCatalog.SCHEMA, TestCatalog.SPEC, catalog.warehouse + "/other/t", Map.of());
+    }
+
+    private String writeInAnotherCatalog(TableMetadata version, String name, long millisLater) {
+        String file = version.location() + "/metadata/" + name;
+        ObjectNode json = (ObjectNode) TestCatalog.json(TableMetadataParser.toJson(version));
+        json.put("last-updated-ms", version.lastUpdatedMillis() + millisLater);
+        TableMetadataParser.write(TableMetadataParser.fromJson(json), catalog.io.newOutputFile(file));
+        catalog.files.add(file);
+        return file;
+    }
+
+    private void registerFromAnotherCatalog(TableMetadata version, String name) {
+        Reply reply = catalog.register(name, writeInAnotherCatalog(version, "00002-current.metadata.json", 0));
+        checkState(reply.status() == 200, TestCatalog.text(reply));
     }
 
     private void overwriteAcceptingLoss(String name, String file) {

@@ -73,8 +73,7 @@ public final class Predecessors {
             require(descent, file, "register the newest file in its folder");
             hasCommitsMadeHere = !descent.isOfAMirror();
         }
-        Optional<Long> namesake =
-                Optional.ofNullable(replacedId).filter(copies::contains).or(() -> Dropped.lastAs(rows, name, copies));
+        Optional<Long> namesake = namesake(rows, name, replacedId, copies);
         List<Long> succeeded = Stream.concat(namesake.stream(), Dropped.lastToGo(rows, copies).stream())
                 .toList();
         String location = file.metadataFileLocation();
@@ -105,6 +104,12 @@ public final class Predecessors {
             transaction.require(head.isCurrent(tableId));
         }
         return hasCommitsMadeHere;
+    }
+
+    /** The one among the tables with a file's UUID that has its name, or had it last. */
+    public static Optional<Long> namesake(
+            Rows rows, TableIdentifier name, @Nullable Long replacedId, List<Long> copies) {
+        return Optional.ofNullable(replacedId).filter(copies::contains).or(() -> Dropped.lastAs(rows, name, copies));
     }
 
     /** Keeps the newest commit of a table that is being erased, unless one with its UUID was dropped later. */

@@ -14,6 +14,7 @@ import java.util.Set;
 
 /** A table's last version before it is unregistered, which is first noted among the {@link Departures}. */
 public final class Departure implements Change {
+    private final Ledger ledger;
     private final Warehouse warehouse;
     private final Departures departures;
     private NewestFiles newest = NewestFiles.NONE;
@@ -21,6 +22,7 @@ public final class Departure implements Change {
     private Set<String> covered = Set.of();
 
     public Departure(Ledger ledger, Warehouse warehouse) {
+        this.ledger = ledger;
         this.warehouse = warehouse;
         this.departures = new Departures(ledger, warehouse);
     }
@@ -30,7 +32,8 @@ public final class Departure implements Change {
         noted = OptionalLong.empty(); // The table may have new directories since an earlier attempt.
         covered = Set.copyOf(departures.note(
                 likelyBase.tableId(), likelyBase.definition().metadata().uuid()));
-        newest = NewestFiles.of(likelyBase.tableId(), likelyBase.definition(), warehouse);
+        newest = NewestFiles.of(
+                likelyBase.tableId(), likelyBase.base(), likelyBase.definition(), ledger.rows(), warehouse);
         noted = OptionalLong.of(likelyBase.tableId());
     }
 

@@ -96,7 +96,8 @@ public final class Drops {
                             committed.id(), committed.definition().metadata().uuid());
             NewestFiles newest = committed == null
                     ? NewestFiles.NONE
-                    : NewestFiles.of(committed.id(), committed.definition(), warehouse);
+                    : NewestFiles.of(
+                            committed.id(), committed.head(), committed.definition(), ledger.rows(), warehouse);
             return pipeline.locked(lane, () -> {
                 Lane.Tip tip = lane.tip();
                 TableState table = tip.table();

@@ -34,6 +34,7 @@ import io.waybill.tables.commit.runs.Extras;
 import io.waybill.tables.commit.runs.Repeats;
 import io.waybill.tables.files.Uploads;
 import io.waybill.tables.legacy.FirstFormatRegisters;
+import io.waybill.tables.state.Arrival;
 import io.waybill.tables.state.Authorship;
 import io.waybill.tables.state.Definition;
 import io.waybill.tables.state.Definition.Placement;
@@ -346,12 +347,15 @@ final class Target {
         boolean hasCommitsMadeHere = change() instanceof Import file
                 && file.isTakenForCurrent()
                 && Predecessors.requireCommitsIn(file.metadata(), name, namedId, transaction);
-        if (namedId != null
-                && change() instanceof Import file
-                && file.isOfFile()
-                && !file.isTakenForCurrent()
-                && file.metadata().uuid().equalsIgnoreCase(Uuids.of(transaction, namedId))) {
-            draft.numberFilePast(MetadataFiles.highestNumberWritten(transaction.uncheckedRows(), namedId));
+        if (change() instanceof Import file && file.isOfFile() && !file.isTakenForCurrent()) {
+            Rows rows = transaction.uncheckedRows();
+            Predecessors.namesake(
+                            rows,
+                            name,
+                            namedId,
+                            Uuids.tables(rows, file.metadata().uuid()))
+                    .ifPresent(
+                            id -> requireNonNull(draft).numberFilePast(MetadataFiles.highestNumberWritten(rows, id)));
         }
         if (!registers()) {
             draft.attributeTo(caller.principal().name());
@@ -388,6 +392,7 @@ final class Target {
         if (change() instanceof Import file && file.isOfFile()) {
             Descent.noteSource(
                     table, file.metadata(), !hasCommitsMadeHere, draft.lineage().rows());
+            Arrival.note(draft, table.head(), file.metadata(), change.naming() == TableChange.Naming.CUT_OVER);
         }
         announce(draft, transaction);
         transaction.edit(draft.lineage().rows().edits().all());

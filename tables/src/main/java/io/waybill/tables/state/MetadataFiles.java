@@ -11,6 +11,7 @@ import io.waybill.tables.validity.PropertyRules;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.PushbackInputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -102,6 +103,14 @@ public final class MetadataFiles {
     /** A metadata file's JSON as a stream, decompressed if the file is gzip. */
     public static InputStream open(byte[] file) throws IOException {
         return isGzip(file) ? new GZIPInputStream(new ByteArrayInputStream(file)) : new ByteArrayInputStream(file);
+    }
+
+    /** The same for a file that is read as it is parsed. */
+    public static InputStream open(InputStream file) throws IOException {
+        PushbackInputStream in = new PushbackInputStream(file, 2);
+        byte[] start = in.readNBytes(2);
+        in.unread(start);
+        return isGzip(start) ? new GZIPInputStream(in) : in;
     }
 
     private static boolean isGzip(byte[] file) {

@@ -20,6 +20,8 @@ public enum RowKind {
     COPY('B'),
     /** The file that it was registered from, and what it was like then. See {@link Descent}. */
     SOURCE('S'),
+    /** Its {@link Arrival}, if it was registered. */
+    ARRIVAL('V'),
     /** By slot: recent metadata files that left the log at a gap, for a purge. */
     UNLOGGED('u'),
     /** By ring and slot: who altered the table, and how. By ring alone: how many have been. See {@link Authorship}. */
@@ -44,6 +46,10 @@ public enum RowKind {
     MISSING_PARENT('v'),
     /** By its first serial: where a line of {@link Ancestry} forked. With no name: the newest snapshot's line. */
     LINE('e'),
+    /** By serial: that of the snapshot from which it was picked. See {@link CherryPicks}. */
+    CHERRY_PICK('E'),
+    /** By snapshot id: when it got one of the {@link Reprieves}. */
+    REPRIEVE('G'),
     /** By {@link Run}: where it landed. A row while its snapshot is kept, then a note. */
     RUN('n'),
     /** By writer or query: where its highest number landed. */
