@@ -21,7 +21,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An erasure says "gone" only if its file has left storage, and otherwise names what keeps it. The tests play upkeep's part. */
 class ErasureTest {
@@ -80,7 +79,6 @@ class ErasureTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A cherry-pick builds on the clean snapshot", withExceptions = AssertionError.class)
     void aRemovalThatWasStagedEarlierAndIsCherryPickedLaterCounts() {
         DataFile secret = append();
         table.newReplacePartitions().addFile(newFile()).stageOnly().commit();
@@ -96,6 +94,40 @@ class ErasureTest {
 
         assertThat(stage().equals("gone") && catalog.files.contains(secret.location()))
                 .isFalse();
+        assertThat(obstacle()).contains("cherry-picked", "ask for the erasure again");
+
+        table.manageSnapshots().removeTag("kept").commit();
+        erase();
+        assertGoneWith(secret);
+    }
+
+    /** The clean snapshot then ends its line, and is older than the staged one. */
+    @Test
+    void soDoesOneThatWasStagedOnAnEarlierHead() {
+        append();
+        table.manageSnapshots().createBranch("audit").commit();
+        table.newAppend().appendFile(newFileIn(1)).commit();
+        table.newReplacePartitions().addFile(newFile()).toBranch("audit").commit();
+        long staged = table.snapshot("audit").snapshotId();
+        table.manageSnapshots().removeBranch("audit").commit();
+        erase();
+        table.manageSnapshots().cherrypick(staged).commit();
+
+        passHours(HOURS_TO_GO);
+
+        assertThat(obstacle()).contains("cherry-picked");
+    }
+
+    @Test
+    void aCommitThatIsStagedAndPickedAfterTheRequestIsNoObstacle() {
+        DataFile secret = appendAndDelete();
+        erase();
+        table.newReplacePartitions().addFile(newFile()).stageOnly().commit();
+        long staged = Iterables.getLast(table.snapshots()).snapshotId();
+        table.newAppend().appendFile(newFileIn(1)).commit();
+        table.manageSnapshots().cherrypick(staged).commit();
+
+        assertGoneWith(secret);
     }
 
     @Test

@@ -58,6 +58,11 @@ public enum FormatLevel {
         return isAtLeast(V5);
     }
 
+    /** A node of 0.6.0 would land a cherry-pick and leave no trace of it for an erasure. */
+    public boolean notesCherryPicks() {
+        return isAtLeast(V5);
+    }
+
     /** A node of 0.5.0 would refuse to page history by a token that also tells which properties its holder was shown. */
     public boolean tokensTellShownProperties() {
         return isAtLeast(V4);

@@ -104,6 +104,11 @@ public final class ErasureReport {
         if (directories == null || directories.isEmpty()) {
             return "The catalog may not delete the table's files now. 'waybill table garbage' says why";
         }
+        if (erasure.isOvertaken(ledger.rows(), subject.table().id())) {
+            report.put("stage", "rewriting");
+            return "A commit from before the request has been cherry-picked since, and may have deleted rows. So "
+                    + ASK_AGAIN;
+        }
         if (!erasure.isRewritten()) {
             String obstacle = obstacleToRewriting(subject, erasure, run);
             return obstacle != null ? obstacle : dueTime(subject, ledger.now(), "", report);
@@ -183,8 +188,9 @@ public final class ErasureReport {
 
     private @Nullable String doubtAtTheEnd(
             Collector.Subject subject, Erasure erasure, List<String> directories, ObjectNode report) {
-        if (erasure.throughSerial() == Erasure.UNRECORDED) {
-            return "Release 0.6.0 has handled the request, and overlooked branches. So " + ASK_AGAIN;
+        if (erasure.askedAtSerial() == Erasure.UNRECORDED) {
+            return "Release 0.6.0 may have handled the request, and overlooked branches and cherry-picks. So "
+                    + ASK_AGAIN;
         }
         for (String used : Footprint.directories(ledger.rows(), subject.table().id())) {
             if (directories.stream().noneMatch(own -> Locations.isUnder(own, used + "/file"))) {

@@ -234,8 +234,10 @@ public final class UpkeepRequests {
         if (!table.asks) {
             throw Refusal.badRequest("Only upkeep erases rows. Set " + Profile.UPKEEP + "=true on the table");
         }
-        Erasure asked = new Erasure(
-                ledger.now(), table.head.lastSequenceNumber(), table.head.snapshotsAdded(), 0, Place.UNKNOWN);
+        long serial = table.head.snapshotsAdded();
+        long askedAtSerial = FormatLevel.inForce(ledger.rows()).notesCherryPicks() ? serial : Erasure.UNRECORDED;
+        Erasure asked =
+                new Erasure(ledger.now(), table.head.lastSequenceNumber(), serial, askedAtSerial, 0, Place.UNKNOWN);
         change(request.table(), table, row -> row.with(asked));
         return Reply.noContent();
     }

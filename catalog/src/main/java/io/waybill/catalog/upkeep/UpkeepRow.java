@@ -43,8 +43,9 @@ public record UpkeepRow(
         long throughSequence = in.number();
         long rewrittenAt = in.number();
         Place clean = Place.read(in);
-        return new Erasure(
-                askedAt, throughSequence, in.hasMore() ? in.fixed() : Erasure.UNRECORDED, rewrittenAt, clean);
+        long throughSerial = in.hasMore() ? in.fixed() : Erasure.UNRECORDED;
+        long askedAtSerial = in.hasMore() ? in.fixed() : Erasure.UNRECORDED;
+        return new Erasure(askedAt, throughSequence, throughSerial, askedAtSerial, rewrittenAt, clean);
     }
 
     /** No row is the start of another, as a condition needs. */
@@ -64,8 +65,11 @@ public record UpkeepRow(
         out.flag(erasure != null);
         if (erasure != null) {
             out.number(erasure.askedAtMillis()).number(erasure.throughSequence());
-            // The serial is last, where release 0.6.0 overlooks it.
-            erasure.clean().write(out.number(erasure.rewrittenAtMillis())).fixed(erasure.throughSerial());
+            // The serials are last, where release 0.6.0 overlooks them.
+            erasure.clean()
+                    .write(out.number(erasure.rewrittenAtMillis()))
+                    .fixed(erasure.throughSerial())
+                    .fixed(erasure.askedAtSerial());
         }
         return out.pack();
     }

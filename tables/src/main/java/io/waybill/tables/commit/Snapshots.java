@@ -18,6 +18,7 @@ import io.waybill.tables.manifest.ManifestListWriter;
 import io.waybill.tables.manifest.ManifestMerger;
 import io.waybill.tables.manifest.Manifests;
 import io.waybill.tables.manifest.WrittenSchema;
+import io.waybill.tables.state.CherryPicks;
 import io.waybill.tables.state.Definition;
 import io.waybill.tables.state.Draft;
 import io.waybill.tables.state.Footprint;
@@ -88,6 +89,7 @@ public final class Snapshots {
     private void add(Draft draft, SnapshotInfo snapshot, List<Manifest> list, Files files) {
         SnapshotRules.requireShortSummary(snapshot);
         draft.addSnapshot(snapshot, files.source, Delta.liveFiles(list));
+        CherryPicks.note(draft, snapshot);
         for (String file : files.added) {
             Footprint.addFile(draft, file);
         }
