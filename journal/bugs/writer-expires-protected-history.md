@@ -19,4 +19,22 @@ The last rule ignores other branches that have the snapshots too, since a writer
 
 **Cost:** a writer can expire up to a minute early. Its rollback past the fork of such a branch needs `admin`. Each of its commits to main looks up its own new snapshots.
 
-**Open:** a rollback escapes `min-snapshots-to-keep`, and a quiet table's head can be expired as soon as it is replaced. Both are Iceberg's own rules, which the catalog's expiry follows too, so refusing only the writer would guard nothing. The manual says so, and advises a long grace again.
+## The count and the quiet table
+
+The same tester showed that a rollback escaped `min-snapshots-to-keep`, and that a quiet table's head could be expired as soon as it was replaced. Both are Iceberg's own rules, which the catalog's expiry followed too, so refusing only the writer would have guarded nothing.
+
+Now such a snapshot gets a reprieve (`Reprieves`): when a writer takes main off it and it is older than half the age, neither the catalog nor a writer expires it for half the age.
+
+| Option | Verdict |
+| --- | --- |
+| Need `admin` for the rollback or the DELETE | It refuses ordinary work on every quiet table |
+| Count every snapshot's age from when it was replaced | An engine's expiry nearly always takes the snapshot that was the head one age ago, so nearly all would get 403. It would also change expiry on clusters without grants |
+| A reprieve of the whole age, only after a writer's commit | A job that writes and expires every three days, with five days' retention, would always get 403 |
+| Half the age | Taken. Every head then stays at least that long after a writer has replaced it, with or without a reprieve |
+
+**Cost:** a job that writes less often than half the age and expires at once gets 403 for the expiry. A writer's commit looks up the retention in the node's memory, and compares the time of the head that it builds on. It adds no condition, and writes a row only if that head is old.
+An expiry looks for two more rows for each snapshot. None of this was timed.
+
+**Left:** new commits push older snapshots out of the count, which is what the count means.
+
+**Tests:** `ProtectionTest`, from `norEscapeTheCountByARollback` to `aQuietTablesHeadGoesIf`.

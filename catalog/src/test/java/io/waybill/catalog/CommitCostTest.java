@@ -87,7 +87,7 @@ class CommitCostTest {
             PLAIN   | STOCK_LOAD   |            2 |     0 |             0 |              0 |          15
             PLAIN   | ROW_DELTA    |           18 |     6 |             5 |              1 |         255
             PLAIN   | OVERWRITE    |           18 |     7 |             4 |              1 |         245
-            PLAIN   | EXPIRY       |           18 |    10 |             0 |              1 |         165
+            PLAIN   | EXPIRY       |           19 |    10 |             0 |              1 |         165
             WIDE    | OUR_APPEND   |           11 |     5 |             1 |              2 |         195
             WIDE    | GAP_APPEND   |           11 |     5 |             1 |              3 |         215
             WIDE    | STOCK_APPEND |           14 |     5 |             3 |              1 |         235

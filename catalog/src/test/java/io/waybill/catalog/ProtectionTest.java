@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Splitter;
+import io.waybill.catalog.upkeep.Chore;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.apache.iceberg.SchemaParser;
+import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.Transaction;
 import org.apache.iceberg.util.JsonUtil;
@@ -17,7 +20,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Only an admin may loosen what protects a table's files or history, by whatever route. */
 class ProtectionTest {
@@ -257,7 +259,6 @@ class ProtectionTest {
     }
 
     @Test
-    @ExpectedToFail("The count holds only for a branch's ancestors")
     void norEscapeTheCountByARollback() {
         Table table = catalog.create("t", parse(MANAGED + " history.expire.min-snapshots-to-keep=10"));
         long first = catalog.append("t");
@@ -272,7 +273,6 @@ class ProtectionTest {
     }
 
     @Test
-    @ExpectedToFail("A snapshot's age counts from its commit")
     void norExpireTheHeadOfAQuietTableAsSoonAsItIsReplaced() {
         Table table = catalog.create("t", parse(MANAGED));
         long head = catalog.append("t");
@@ -282,6 +282,74 @@ class ProtectionTest {
         commitAsWriter(table, it -> it.newAppend().commit());
 
         assertForbidden(asWriter(Operation.COMMIT_TABLE, expiring(head).toString()));
+    }
+
+    @Test
+    void norInTheCommitThatTakesMainOffIt() {
+        catalog.create("t", parse(MANAGED));
+        ObjectNode commit = expiring(catalog.append("t"));
+        catalog.advance(Duration.ofDays(6));
+        commit.withArray("updates")
+                .insertObject(0)
+                .put("action", "remove-snapshot-ref")
+                .put("ref-name", "main");
+
+        assertForbidden(asWriter(Operation.COMMIT_TABLE, commit.toString()));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 3, 4", "3, 0, 3"})
+    void theCatalogKeepsWhatAWriterHasTakenMainOffForHalfTheAge(int count, int target, int firstKept) {
+        setOnNamespace(MANAGED + " history.expire.min-snapshots-to-keep=" + count);
+        catalog.create("t", Map.of());
+        List<Long> all = Stream.generate(() -> catalog.append("t")).limit(6).toList();
+        catalog.advance(Duration.ofDays(6));
+
+        for (int step : List.of(4, target)) {
+            String rollback = """
+                    {"requirements": [], "updates": [
+                     {"action": "set-snapshot-ref", "ref-name": "main", "type": "branch", "snapshot-id": %d}]}""".formatted(all.get(step));
+            assertThat(asWriter(Operation.COMMIT_TABLE, rollback).status()).isEqualTo(200);
+        }
+
+        assertThat(retainedAfter(Duration.ofHours(59))).containsAll(all.subList(firstKept, 6));
+        assertThat(retainedAfter(Duration.ofHours(2))).containsExactly(all.get(target));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"an admin replaced it", "an admin shortens the age", "a writer waits"})
+    void aQuietTablesHeadGoesIf(String way) {
+        Table table = catalog.create("t", parse(MANAGED));
+        long head = catalog.append("t");
+        catalog.advance(Duration.ofDays(6));
+        table.refresh();
+        if (way.equals("an admin replaced it")) {
+            catalog.append("t");
+        } else {
+            commitAsWriter(table, it -> it.newAppend().commit());
+        }
+
+        if (way.equals("an admin shortens the age")) {
+            catalog.send(
+                    Operation.COMMIT_TABLE,
+                    "t",
+                    setting("history.expire.max-snapshot-age-ms=1000").toString());
+        } else if (way.equals("a writer waits")) {
+            catalog.advance(Duration.ofHours(60));
+            assertThat(asWriter(Operation.COMMIT_TABLE, expiring(head).toString())
+                            .status())
+                    .isEqualTo(200);
+        }
+
+        assertThat(retainedAfter(Duration.ofMinutes(1))).hasSize(1).doesNotContain(head);
+    }
+
+    private List<Long> retainedAfter(Duration time) {
+        catalog.advance(time);
+        for (Chore chore : Chore.values()) {
+            catalog.owner.sweep(chore, _ -> true);
+        }
+        return catalog.load("t").snapshots().stream().map(Snapshot::snapshotId).toList();
     }
 
     @Test

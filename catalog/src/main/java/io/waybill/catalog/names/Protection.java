@@ -22,6 +22,7 @@ import io.waybill.tables.state.RowKind;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.ToLongFunction;
 import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.catalog.TableIdentifier;
@@ -90,13 +91,26 @@ public final class Protection {
             requireUnlocked(
                     new PropertyLocks(managed.inherited(), before == null ? null : own), managed, after, caller, name);
         }
-        if (!caller.clearance().administers(name) && RetainedHistory.isAtStake(draft)) {
-            Protection protection = new Protection(managedAt(transaction, name), before == null ? after : own, null);
-            if (protection.isGuarded()) {
-                new RetainedHistory(draft, protection.retention()).loss().ifPresent(loss -> {
-                    throw needsAdmin(caller, name, loss);
-                });
+        if (!caller.clearance().administers(name)) {
+            guardHistory(transaction, caller, name, before == null ? after : own, draft);
+        }
+    }
+
+    private static void guardHistory(
+            Transaction transaction, Caller caller, TableIdentifier name, Map<String, String> own, Draft draft) {
+        boolean isAtStake = RetainedHistory.isAtStake(draft);
+        // A plain append is never refused, so it takes the settings that the node remembers, and makes no condition of
+        // them.
+        Managed managed =
+                isAtStake ? managedAt(transaction, name) : Managed.in(name.namespace(), transaction.uncheckedRows());
+        Protection protection = new Protection(managed, own, null);
+        RetainedHistory history = new RetainedHistory(draft, protection.retention());
+        if ((isAtStake || history.replacesOldHead()) && protection.isGuarded()) {
+            Optional<String> loss = isAtStake ? history.loss() : Optional.empty();
+            if (loss.isPresent()) {
+                throw needsAdmin(caller, name, loss.get());
             }
+            history.reprieve();
         }
     }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.waybill.tables.cleanup.Retention;
 import io.waybill.tables.state.Draft;
 import io.waybill.tables.state.Lineage;
+import io.waybill.tables.state.Reprieves;
 import io.waybill.tables.state.SnapshotInfo;
 import java.time.Duration;
 import java.util.HashSet;
@@ -28,12 +29,58 @@ record RetainedHistory(Draft draft, Retention retention) {
                 || draft.touchedRefs().stream().anyMatch(ref -> spreadsItsAge(draft, ref));
     }
 
+    /** Whether the commit replaces a head that would expire sooner than a reprieve ends. An append has read that head anyway. */
+    boolean replacesOldHead() {
+        SnapshotRef main = draft.baseRefs().get(SnapshotRef.MAIN_BRANCH);
+        if (main == null || Objects.equals(draft.headOf(SnapshotRef.MAIN_BRANCH), main.snapshotId())) {
+            return false;
+        }
+        SnapshotInfo head = draft.lineage().snapshot(main.snapshotId());
+        return head != null && needsReprieve(head);
+    }
+
+    /** For a commit that has no {@link #loss}. */
+    void reprieve() {
+        released().forEach(id -> Reprieves.grant(draft, id));
+    }
+
+    /** The old snapshots that main kept as its head or by its count, and that the commit takes it off. */
+    private List<Long> released() {
+        SnapshotRef main = draft.baseRefs().get(SnapshotRef.MAIN_BRANCH);
+        if (main == null || Objects.equals(draft.headOf(SnapshotRef.MAIN_BRANCH), main.snapshotId())) {
+            return List.of();
+        }
+        Lineage table = before();
+        return Stream.iterate(table.snapshot(main.snapshotId()), Objects::nonNull, it -> table.snapshot(it.parentId()))
+                .limit(Math.max(1, retention.of(main).minSnapshots()))
+                .takeWhile(it -> it.id() == main.snapshotId() || !isOn(SnapshotRef.MAIN_BRANCH, it))
+                .filter(this::needsReprieve)
+                .map(SnapshotInfo::id)
+                .toList();
+    }
+
+    private boolean needsReprieve(SnapshotInfo snapshot) {
+        return snapshot.timestampMillis() < draft.timeMillis() - reprieveMillis();
+    }
+
+    private long reprieveMillis() {
+        return retention.reprieveMillis(draft.baseRefs().get(SnapshotRef.MAIN_BRANCH));
+    }
+
+    private Lineage before() {
+        return new Lineage(draft.tableId(), draft.lineage().rows().before());
+    }
+
     /** Completes "the change would". */
     Optional<String> loss() {
         return shortenedBranch()
                 .or(this::heirOfMain)
                 .map(branch -> "put its history under the shorter retention of the branch %s".formatted(branch))
-                .or(() -> keptSnapshot().map(id -> "expire snapshot %d, which its retention keeps".formatted(id)));
+                .or(() -> keptSnapshot().map(id -> "expire snapshot %d, which its retention keeps".formatted(id)))
+                .or(() -> reprievedSnapshot()
+                        .map(id ->
+                                "expire snapshot %d, which stays for half of the table's retention after a writer has replaced it"
+                                        .formatted(id)));
     }
 
     /** Its time would hold for main's snapshots too, once main had been rolled back. */
@@ -56,7 +103,8 @@ record RetainedHistory(Draft draft, Retention retention) {
         return draft.refs().keySet().stream()
                 .filter(ref ->
                         retention.of(requireNonNull(draft.refs().get(ref))).maxAgeMillis() < maxAgeMillis)
-                .filter(ref -> leftBy(main).anyMatch(left -> isWithin(left, maxAgeMillis) && isOn(ref, left)))
+                .filter(ref -> leftBy(main)
+                        .anyMatch(left -> isWithin(left.timestampMillis(), maxAgeMillis) && isOn(ref, left)))
                 .findFirst();
     }
 
@@ -103,7 +151,7 @@ record RetainedHistory(Draft draft, Retention retention) {
 
     /** By Iceberg's rules, in the version before the commit: a branch keeps its ancestors, and the table's time holds for the rest. */
     private Optional<Long> keptSnapshot() {
-        Lineage table = new Lineage(draft.tableId(), draft.lineage().rows().before());
+        Lineage table = before();
         // Iceberg's expiry removes a lapsed branch together with what it kept. Main never lapses.
         List<SnapshotRef> branches = draft.baseRefs().entrySet().stream()
                 .filter(ref -> ref.getKey().equals(SnapshotRef.MAIN_BRANCH)
@@ -124,6 +172,17 @@ record RetainedHistory(Draft draft, Retention retention) {
                 .findFirst();
     }
 
+    private Optional<Long> reprievedSnapshot() {
+        Lineage table = before();
+        return Stream.concat(
+                        released().stream().filter(draft.expired()::contains),
+                        draft.expired().stream().filter(id -> {
+                            Long since = Reprieves.grantedAt(table, id);
+                            return since != null && isWithin(since, reprieveMillis());
+                        }))
+                .findFirst();
+    }
+
     private boolean isYoung(long id, Lineage table, List<SnapshotRef> branches) {
         SnapshotInfo snapshot = table.snapshot(id);
         Lineage.Landed landed = table.landed(id);
@@ -135,12 +194,12 @@ record RetainedHistory(Draft draft, Retention retention) {
                 .mapToLong(branch -> retention.of(branch).maxAgeMillis())
                 .max()
                 .orElse(retention.maxAgeMillis());
-        return isWithin(snapshot, maxAgeMillis);
+        return isWithin(snapshot.timestampMillis(), maxAgeMillis);
     }
 
     /** A writer counts back from its own clock, and one snapshot between that and ours would fail its whole expiry. */
-    private boolean isWithin(SnapshotInfo snapshot, long maxAgeMillis) {
+    private boolean isWithin(long millis, long maxAgeMillis) {
         long skewMillis = Math.min(MAX_SKEW_MILLIS, maxAgeMillis / 10);
-        return snapshot.timestampMillis() >= draft.timeMillis() + skewMillis - maxAgeMillis;
+        return millis >= draft.timeMillis() + skewMillis - maxAgeMillis;
     }
 }

@@ -8,6 +8,7 @@ import io.waybill.tables.state.Draft;
 import io.waybill.tables.state.Entry;
 import io.waybill.tables.state.Lineage;
 import io.waybill.tables.state.ListKind;
+import io.waybill.tables.state.Reprieves;
 import io.waybill.tables.state.SnapshotInfo;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -141,9 +142,22 @@ public final class ExpiredSnapshots {
             }
             onABranch |= isAncestor;
         }
-        if (onABranch || isOlder(snapshot, entry, landed, retention.maxAgeMillis())) {
+        if ((onABranch || isOlder(snapshot, entry, landed, retention.maxAgeMillis())) && !isReprieved(snapshot)) {
             found.add(new Found(snapshot.id(), snapshot.manifestList()));
         }
+        return true;
+    }
+
+    private boolean isReprieved(SnapshotInfo snapshot) {
+        Long since = Reprieves.grantedAt(draft.lineage(), snapshot.id());
+        if (since == null) {
+            return false;
+        }
+        long until = since + retention.reprieveMillis(draft.refs().get(SnapshotRef.MAIN_BRANCH));
+        if (until < draft.nowMillis()) {
+            return false;
+        }
+        sameUntilMillis = Math.min(sameUntilMillis, until);
         return true;
     }
 

@@ -3,6 +3,7 @@ package io.waybill.tables.cleanup;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.primitives.Longs;
+import io.waybill.tables.state.Reprieves;
 import java.util.function.Function;
 import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.TableProperties;
@@ -36,6 +37,14 @@ public record Retention(long maxAgeMillis, long minSnapshots) {
         Integer count = branch.minSnapshotsToKeep();
         return new Retention(
                 requireNonNullElse(branch.maxSnapshotAgeMs(), maxAgeMillis), count == null ? minSnapshots : count);
+    }
+
+    /**
+     * How long {@linkplain Reprieves a reprieve} lasts. An engine's expiry takes the snapshot that was main's head one age ago, so
+     * the whole age would fail nearly every one.
+     */
+    public long reprieveMillis(@Nullable SnapshotRef main) {
+        return Math.min(maxAgeMillis, main == null ? maxAgeMillis : of(main).maxAgeMillis) / 2;
     }
 
     /** The first release stored any text. What is not a number keeps everything, since the default may be less than was meant. */

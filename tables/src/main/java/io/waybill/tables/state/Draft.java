@@ -30,6 +30,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
@@ -505,7 +506,7 @@ public final class Draft {
             landed.forEach(it -> Uncollected.addSnapshot(this, it));
         }
         gone.stream()
-                .map(id -> RowKind.RETIRED.of(tableId).fixed(id).pack())
+                .flatMap(id -> Stream.of(RowKind.RETIRED.of(tableId).fixed(id).pack(), Reprieves.key(tableId, id)))
                 .filter(key -> rows.get(key) != null)
                 .forEach(rows::delete);
         lineage.missingParents().expire(landed);
