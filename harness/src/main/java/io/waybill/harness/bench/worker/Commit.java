@@ -94,9 +94,18 @@ final class Commit implements Errand {
 
     private void plan() {
         Part part = parts.getFirst();
-        if (part.change().needsPlan()) {
+        while (part.change().needsPlan()) {
             planned = open(part);
-            parts.set(0, new Part(part.witness(), part.change().plan(planned, random), Written.NOTHING));
+            try {
+                parts.set(0, new Part(part.witness(), part.change().plan(planned, random), Written.NOTHING));
+                return;
+            } catch (IllegalStateException e) {
+                // Waybill's client lists no history that a rival has shortened since the load, and tells its caller
+                // this.
+                if (!String.valueOf(e.getMessage()).endsWith("Refresh the table")) {
+                    throw e;
+                }
+            }
         }
     }
 
