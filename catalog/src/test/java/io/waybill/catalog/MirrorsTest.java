@@ -176,7 +176,7 @@ class MirrorsTest {
     @CsvSource({"1, false, true", "2, true, true", "2, false, false"})
     void aRestoredClusterClosesTheSourceOnlyIfItHasReplacedTheOneThatWasGivenTheLogin(
             long home, boolean isPromoted, boolean closes) {
-        FirstLocations.declare(catalog.ledger, List.of(), List.of(1L), true).join();
+        declare(catalog.ledger, 1, true);
         restoreAs("a", home, isPromoted);
         // A restore in the copy's own home must not make it the original.
         Ledger restored = restoreAs("b", home, false);
@@ -192,7 +192,7 @@ class MirrorsTest {
 
     @Test
     void aCopyDropsNoTableThatTheOriginalHasParked() {
-        FirstLocations.declare(catalog.ledger, List.of(), List.of(1L), true).join();
+        declare(catalog.ledger, 1, true);
         assertThat(cutOver("{}").status()).isEqualTo(204);
         Map<TableIdentifier, String> parked = Map.copyOf(source.files);
         restoreAs("a", 2, false);
@@ -202,6 +202,22 @@ class MirrorsTest {
         assertThat(source.files).isNotEmpty().isEqualTo(parked);
     }
 
+    @Test
+    void aRestoreInAHomeThatTheClusterHasLeftIsACopy() {
+        declare(catalog.ledger, 1, true);
+        declare(catalog.ledger, 2, true);
+        restoreAs("a", 1, false);
+
+        assertThat(cutOver("{}").status()).isEqualTo(422);
+        assertThat(source.files).containsKey(ORIGINAL);
+    }
+
+    private void declare(Ledger ledger, long home, boolean isSuccessor) {
+        var location = new FirstLocations.Location(catalog.warehouse, catalog.warehouse);
+        var settings = new FirstLocations.Settings("n1", List.of(location), List.of(home));
+        FirstLocations.declare(ledger, settings, Set.of("n1"), isSuccessor).join();
+    }
+
     private Ledger restoreAs(String cluster, long home, boolean isPromoted) {
         Ledger restored = new ForwardingLedger(catalog.asRestored()) {
             @Override
@@ -209,7 +225,7 @@ class MirrorsTest {
                 return cluster;
             }
         };
-        FirstLocations.declare(restored, List.of(), List.of(home), isPromoted).join();
+        declare(restored, home, isPromoted);
         catalog.owner = catalog.newNode(restored);
         return restored;
     }

@@ -161,7 +161,12 @@ class OthersFilesTest {
     void aRestoredTableIsRefusedIfItsDataFilesWereInALocationThatIsNowLeftOut(boolean wasOwn) {
         String lost = catalog.warehouse + "-lost";
         if (wasOwn) {
-            FirstLocations.declare(catalog.ledger, List.of(new FirstLocations.Location(lost, lost)), List.of(1L), true)
+            FirstLocations.declare(
+                            catalog.ledger,
+                            new FirstLocations.Settings(
+                                    "n1", List.of(new FirstLocations.Location(lost, lost)), List.of(1L)),
+                            Set.of("n1"),
+                            true)
                     .join();
         }
         assertThat(catalog.register("t", appendOutside("t", lost + "/t")).status())

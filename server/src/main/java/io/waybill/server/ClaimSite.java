@@ -46,6 +46,14 @@ record ClaimSite(NodeConfig node, WarehouseRow row) implements LocationClaim.Sit
     }
 
     @Override
+    public LocationClaim.Home home(Ledger ledger) {
+        FirstLocations.Home home = FirstLocations.Home.in(ledger.rows());
+        return home.cluster().equals(ledger.cluster())
+                ? new LocationClaim.Home(home.move(), home.addresses())
+                : new LocationClaim.Home(0, homes().subList(0, 1)); // As the cluster is about to declare.
+    }
+
+    @Override
     public boolean namesHome() {
         return node.catalog().warehouses().stream().map(Homes::canonical).anyMatch(Homes.canonical(row.home())::equals);
     }

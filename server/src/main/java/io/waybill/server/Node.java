@@ -27,7 +27,6 @@ import io.waybill.ledger.raft.Member;
 import io.waybill.ledger.raft.RaftConfig;
 import io.waybill.ledger.raft.RaftLedger;
 import io.waybill.ledger.raft.archive.RestoreRequest;
-import io.waybill.ledger.raft.guard.DataDirectory;
 import io.waybill.protocol.WarehouseId;
 import io.waybill.server.api.ClusterApi;
 import io.waybill.server.api.HealthApi;
@@ -192,8 +191,7 @@ public final class Node implements AutoCloseable {
                 security::uriOf,
                 config.backupDirectory(),
                 healthGauges,
-                () -> ownStorage.requireOldHome(
-                        raft.rows(), storage, raft.epoch().cluster()));
+                () -> ownStorage.requireOldHome(raft.rows(), storage, raft.epoch()));
 
         platform = Platform.system(this::commitDelay, metrics.costs()::payerOfCaller);
         WarehouseOpener opener = new WarehouseOpener(
@@ -499,11 +497,11 @@ public final class Node implements AutoCloseable {
                 .thenRun(() -> Optional.ofNullable(format.problem()).ifPresent(Node::halt))
                 .thenCompose(_ -> format.negotiateOnce(memberIds()))
                 .thenCompose(_ -> raft.sign())
-                .thenCompose(_ -> ownStorage.declare(raft))
                 .thenRun(this::readZones)
                 .thenRun(quotas::refresh)
                 .thenCompose(_ -> secrets.declare(raft, config.id()))
                 .thenCompose(_ -> seals.agreeWithCluster())
+                .thenCompose(_ -> ownStorage.declare(raft, memberIds(), storage))
                 .thenCompose(_ -> archiveSeals.agreeWithCluster())
                 .thenCompose(_ -> access.agreeWithCluster());
     }
@@ -580,7 +578,7 @@ public final class Node implements AutoCloseable {
     private static RaftConfig restoreConfig(NodeConfig config, FileIO storage, RestoreRequest.Fencing fencing) {
         RaftConfig raft = raftConfig(config, storage);
         return fencing.needsOldHome()
-                ? raft.restoreCheck(rows -> new OwnStorage(config).requireOldHome(rows, storage, DataDirectory.NONE))
+                ? raft.restoreCheck(rows -> new OwnStorage(config).requireOldHome(rows, storage, null))
                 : raft;
     }
 

@@ -5,27 +5,47 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
+import com.google.common.util.concurrent.RateLimiter;
 import io.waybill.catalog.names.Homes;
 import io.waybill.catalog.warehouses.FirstLocations;
+import io.waybill.catalog.warehouses.FirstLocations.Home;
 import io.waybill.catalog.warehouses.FirstLocations.Location;
 import io.waybill.ledger.Rows;
 import io.waybill.ledger.raft.Beginning;
 import io.waybill.ledger.raft.Epoch;
 import io.waybill.ledger.raft.Forebears;
+import io.waybill.ledger.raft.HomeNote;
 import io.waybill.ledger.raft.RaftLedger;
+import io.waybill.ledger.raft.guard.DataDirectory;
+import io.waybill.server.http.Threads;
 import io.waybill.storage.s3.LeanS3FileIO;
 import io.waybill.tables.state.Footprint;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.iceberg.io.FileIO;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Where a node's settings really put the first warehouse. Its names do not tell, since a copy may have the same by a mapping or on another endpoint. */
 final class OwnStorage {
+    private static final Logger LOG = LoggerFactory.getLogger(OwnStorage.class);
+    private static final String ADVICE =
+            "so it can neither be seen nor halted for certain. Once you know that it is stopped, and will"
+                    + " stay so, pass --old-cluster-stopped. For a copy beside it, copy every location";
+
     private final List<Location> locations;
     private final List<Long> addresses;
+    private final String member;
+    private final RateLimiter retries = RateLimiter.create(0.2);
+    private CompletableFuture<Void> noting = completedFuture(null);
+    private long notedMove = -1;
 
     OwnStorage(NodeConfig node) {
+        this.member = node.id();
         String endpoint = CharMatcher.is('/')
                 .trimTrailingFrom(node.storage()
                         .getOrDefault("s3.endpoint", node.storage().getOrDefault("s3.shards", "")));
@@ -45,24 +65,65 @@ final class OwnStorage {
     }
 
     /** A drill leaves the rows as they are, since its takeover must know where the old cluster was. It does not block. */
-    CompletableFuture<?> declare(RaftLedger ledger) {
+    CompletableFuture<?> declare(RaftLedger ledger, Set<String> members, FileIO storage) {
         Epoch epoch = ledger.epoch();
         return epoch.isDrill()
                 ? completedFuture(null)
                 : FirstLocations.declare(
-                        ledger,
-                        locations,
-                        addresses,
-                        Beginning.of(epoch.cluster(), ledger.rows()) != Beginning.RESTORED);
+                                ledger,
+                                new FirstLocations.Settings(member, locations, addresses),
+                                members,
+                                Beginning.of(epoch.cluster(), ledger.rows()) != Beginning.RESTORED)
+                        .thenRun(() -> noteSoon(DataDirectory.name(epoch.cluster()), Home.in(ledger.rows()), storage));
+    }
+
+    /** Nothing waits for the notes, so that a further location which is down stops only its own tables. */
+    private synchronized void noteSoon(String cluster, Home home, FileIO storage) {
+        boolean isPlain = locations.size() == 1 && home.move() == 0;
+        if (isPlain || (home.move() == notedMove && !(noting.isCompletedExceptionally() && retries.tryAcquire()))) {
+            return;
+        }
+        notedMove = home.move();
+        noting = CompletableFuture.allOf(locations.stream()
+                        .map(location -> CompletableFuture.runAsync(
+                                () -> new HomeNote(cluster, home.move(), location.place(), home.places())
+                                        .leaveIn(marksIn(location, storage)),
+                                Threads.VIRTUAL))
+                        .toArray(CompletableFuture[]::new))
+                .whenComplete((_, failure) -> {
+                    if (failure != null) {
+                        LOG.debug("A note of the cluster's first location is left for later", failure);
+                    }
+                });
     }
 
     /**
-     * Refuses the claim of a location that is shared with the old cluster, unless its home is too. Only there does that one show whether it
-     * runs, and only there does a claim stop it for certain. A copy of its home shows and stops nothing.
+     * Refuses the claim of a location that is shared with another cluster, unless its home is too. Only there does that one show whether it
+     * runs, and only there does a claim stop it for certain. A copy of its home shows and stops nothing, and nor does a home that it has left.
      *
-     * @param self the cluster that would claim, if it has run
+     * @param epoch that of the cluster that would claim, or null if it is being restored
      */
-    void requireOldHome(Rows rows, FileIO storage, long self) {
+    void requireOldHome(Rows rows, FileIO storage, @Nullable Epoch epoch) {
+        long self = epoch == null ? DataDirectory.NONE : epoch.cluster();
+        List<HomeNote> notes = locations.stream()
+                .flatMap(location -> HomeNote.allIn(marksIn(location, storage)).stream()
+                        .filter(note -> note.place().equals(location.place())))
+                .toList();
+        // One that is gone back to has its own home, where its successor has left its notice.
+        if (epoch == null || epoch.isOfRestoredDrill()) {
+            requireForebearsMarks(rows, storage, self);
+        }
+        List<String> homes = Forebears.homesBeyond(
+                new BlobMarks(storage, Lists.transform(locations, Location::name)), notes, rows, self);
+        checkArgument(
+                homes.isEmpty(),
+                "These settings share a location with a cluster whose first location is now %s, but not that one, %s",
+                String.join(" and ", homes),
+                ADVICE);
+    }
+
+    /** This needs no notes, which a cluster of 0.6.0 does not leave. */
+    private void requireForebearsMarks(Rows rows, FileIO storage, long self) {
         List<Location> known = FirstLocations.everUsed(rows);
         List<String> shared = locations.stream()
                 .filter(own -> known.isEmpty()
@@ -74,8 +135,12 @@ final class OwnStorage {
                 .anyMatch(name -> !known.isEmpty() || !Footprint.isUnused(name).holds(rows));
         checkArgument(
                 !isInUse || Forebears.haveRunIn(new BlobMarks(storage, shared), rows, self),
-                "These settings share %s with the old cluster, but not its first location, so it can neither be seen nor halted for certain."
-                        + " Once you know that it is stopped, and will stay so, pass --old-cluster-stopped. For a copy beside it, copy every location",
-                String.join(" and ", shared));
+                "These settings share %s with the old cluster, but not its first location, %s",
+                String.join(" and ", shared),
+                ADVICE);
+    }
+
+    private static BlobMarks marksIn(Location location, FileIO storage) {
+        return new BlobMarks(storage, List.of(location.name()));
     }
 }

@@ -1,8 +1,11 @@
 package io.waybill.harness.protocol;
 
+import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import io.waybill.cli.LocalCluster;
 import io.waybill.cli.NodeClient;
@@ -11,6 +14,7 @@ import io.waybill.ledger.raft.archive.RestoreRequest.Fencing;
 import io.waybill.server.Node;
 import io.waybill.server.NodeConfig;
 import io.waybill.server.Seams;
+import io.waybill.storage.Storage;
 import java.io.IOException;
 import java.io.Reader;
 import java.net.URI;
@@ -21,6 +25,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.io.SupportsPrefixOperations;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -105,6 +111,35 @@ class CopyBesideLiveTest {
         live.nodes().getFirst().stop();
         Files.move(dir.resolve("copy"), dir.resolve("drill"));
         Node.restore(config, backup, Fencing.SAID_STOPPED);
+    }
+
+    @Test
+    void aLocationThatIsNoLongerTheLiveClustersFirstDoesNotPassForItWhateverTheBackupSays() throws IOException {
+        NodeConfig fromBefore = mapping("second");
+        live.nodes().getFirst().stop();
+        Files.writeString(dir.resolve("live/n1.properties"), "\nwarehouse=s3://second,s3://warehouse\n", APPEND);
+        live.nodes().getFirst().start();
+        Path later = Path.of(live.admin()
+                .post("/v1/admin/backups", Map.of("name", "later"))
+                .get("directory")
+                .asText());
+        try (FileIO storage = Storage.open(List.of("s3://warehouse"), live.storageProperties())) {
+            await().atMost(PATIENCE)
+                    .until(() -> Iterables.size(((SupportsPrefixOperations) storage)
+                                    .listPrefix("s3://warehouse/_waybill/marks/homes/"))
+                            == 2);
+        }
+
+        for (Path source : List.of(backup, later)) {
+            assertThatThrownBy(() -> Node.restore(fromBefore, source, Fencing.IF_STOPPED))
+                    .hasMessageContainingAll("is now s3://second", "--old-cluster-stopped");
+        }
+        Node.restore(fromBefore, backup, Fencing.NONE);
+        try (Node _ = Node.start(fromBefore, Seams.NONE)) {
+            assertThatThrownBy(() -> copy.post("/v1/admin/takeover", Map.of()))
+                    .hasMessageContainingAll("is now s3://second", "--old-cluster-stopped");
+        }
+        live.admin().post("/v1/namespaces", Map.of("namespace", List.of("first")));
     }
 
     private NodeConfig mapping(String... buckets) throws IOException {

@@ -15,12 +15,17 @@ import java.util.regex.Pattern;
 record Claims(List<Claim> all) {
     static final String FOLDER = "claims/";
 
-    private static final Pattern NAME = Pattern.compile(FOLDER + "(\\d{16})-(\\p{XDigit}{16})-(\\p{XDigit}{16})");
+    private static final Pattern NAME =
+            Pattern.compile(FOLDER + "(\\d{16})-(\\p{XDigit}{16})-(\\d{10})-(\\p{XDigit}{16})");
 
-    /** @param home stands for the place in storage that the cluster's leases ask. Its nodes may reach that by several addresses */
-    record Claim(long number, long cluster, long home) {
+    /**
+     * @param move how often the cluster's home had changed. A move keeps the number, and so never overtakes an adoption
+     * @param home stands for the place in storage that the cluster's leases ask. Its nodes may reach that by several addresses
+     */
+    record Claim(long number, long cluster, long move, long home) {
         String name() {
-            return String.format(Locale.ROOT, "%s%016d-%s-%016x", FOLDER, number, DataDirectory.name(cluster), home);
+            return String.format(
+                    Locale.ROOT, "%s%016d-%s-%010d-%016x", FOLDER, number, DataDirectory.name(cluster), move, home);
         }
 
         void leaveIn(MarkStore location) {
@@ -40,7 +45,8 @@ record Claims(List<Claim> all) {
                     .map(name -> new Claim(
                             Long.parseLong(name.group(1)),
                             HexFormat.fromHexDigitsToLong(name.group(2)),
-                            HexFormat.fromHexDigitsToLong(name.group(3))))
+                            Long.parseLong(name.group(3)),
+                            HexFormat.fromHexDigitsToLong(name.group(4))))
                     .toList());
         } catch (RuntimeException e) {
             throw new UnavailableException("The warehouse's storage does not say which cluster holds it: " + e);
@@ -63,8 +69,10 @@ record Claims(List<Claim> all) {
                 .toList();
     }
 
-    /** Whether a claim's cluster has had its home in one of some places. */
-    boolean isFromAny(Claim claim, List<Long> homes) {
-        return homes.stream().anyMatch(home -> all.contains(new Claim(claim.number, claim.cluster, home)));
+    /** Whether a cluster's last home is one of some places. */
+    boolean isAtHomeInAny(long cluster, List<Long> homes) {
+        List<Claim> own = all.stream().filter(claim -> claim.cluster == cluster).toList();
+        long last = own.stream().mapToLong(Claim::move).max().orElse(0);
+        return own.stream().anyMatch(claim -> claim.move == last && homes.contains(claim.home));
     }
 }

@@ -59,11 +59,14 @@ public final class FollowedRegion {
             return CompletableFuture.completedFuture(
                     new Reach(false, "No setting standby.origin.* says how to reach it"));
         }
-        return failureOf(() -> requireHomeOf(cluster))
+        return failureOf(() -> requireMarksOf(cluster))
                 .thenCompose(unread -> unread != null
                         ? CompletableFuture.completedFuture(new Reach(false, unread))
                         : failureOf(() -> marks().write(WRITE_PROBE, new byte[0]))
-                                .thenApply(failure -> failure == null ? new Reach(true, null) : unwritable(failure)));
+                                .thenCombine(
+                                        failureOf(() -> requireHomeOf(cluster)),
+                                        (unwritten, away) ->
+                                                unwritten == null ? new Reach(true, away) : unwritable(unwritten)));
     }
 
     /** Whether a standby has ever reached the region with these marks. */
@@ -130,8 +133,9 @@ public final class FollowedRegion {
         List<String> owed = unfencedIn(ledger.rows());
         try {
             if (!owed.isEmpty() && config.origin() != null && !ledger.isDrill()) {
-                requireHomeOf(owed.getFirst());
+                requireMarksOf(owed.getFirst());
                 fence(owed, successor);
+                requireHomeOf(owed.getFirst());
                 RaftLedger.await(ledger.propose(new Command(null, List.of(), List.of(new Edit.Delete(UNFENCED)))));
                 LOG.info("The old region's storage has answered, and its cluster {} is now fenced", owed.getFirst());
             }
@@ -145,8 +149,17 @@ public final class FollowedRegion {
         }
     }
 
-    /** A notice that went to the replica itself, or to some other bucket, would stop nobody. */
+    /** A notice in any other location stops the cluster late, or not at all. */
     private void requireHomeOf(String cluster) {
+        List<String> homes = HomeNote.homesBeyond(HomeNote.allIn(marks()), cluster);
+        checkArgument(
+                homes.isEmpty(),
+                "The cluster's first location is now %s, which these settings do not reach there",
+                String.join(" and ", homes));
+    }
+
+    /** A notice that went to the replica itself, or to some other bucket, would stop nobody. */
+    private void requireMarksOf(String cluster) {
         checkArgument(
                 epochs().hasRun(cluster),
                 "The settings standby.origin.* lead to storage in which cluster %s has left no marks",

@@ -31,7 +31,7 @@ import java.util.concurrent.TimeoutException;
  * rows names it too, so the location itself decides: it belongs to the cluster with the highest of its {@link Claims}. A node goes by
  * a recent listing of those, and asks only while the location is in use.
  *
- * <p>A cluster <em>inherits</em> the location, at once and unasked, only from clusters that it has already stopped: those whose home it
+ * <p>A cluster <em>inherits</em> the location, at once and unasked, only from clusters that it has already stopped: those whose last home it
  * has claimed in the same store, or that it was promoted over. Any other must be told to {@linkplain #adopt adopt} it, and then waits out the holder's
  * nodes. A drill needs no claim, since it changes nothing.
  */
@@ -39,6 +39,7 @@ public final class LocationClaim {
     private static final Duration LASTS = TakeoverFence.READS_LAST;
     private static final Duration RENEW_AFTER = LASTS.dividedBy(3);
     private static final Duration PATIENCE = Duration.ofSeconds(3);
+    private static final long NOWHERE = 0;
 
     private final Ledger ledger;
     private final MarkStore folder;
@@ -48,7 +49,15 @@ public final class LocationClaim {
     private final EarlyKeys earlyKeys;
     private CompletableFuture<Boolean> asking = completedFuture(false);
     private volatile boolean isLost;
-    private volatile boolean hasLeftHome;
+    private volatile boolean hasSoughtOwn;
+
+    /**
+     * Where a cluster's leases ask.
+     *
+     * @param move how often that has changed
+     * @param addresses any of them leads there. There are none while its nodes are in different places, since no one claim stops them all
+     */
+    public record Home(long move, List<Long> addresses) {}
 
     /** The location, as one node's settings lead to it. */
     public interface Site {
@@ -57,8 +66,10 @@ public final class LocationClaim {
         /** That of its {@link Tenure}. */
         byte[] key();
 
-        /** The addresses at which this cluster claims its epochs. Its leases ask the first. */
+        /** The addresses at which this cluster claims its epochs. */
         List<Long> homes();
+
+        Home home(Ledger ledger);
 
         /** Whether the rows name one of those as its home, which is all that 0.6.0 went by. */
         boolean namesHome();
@@ -119,22 +130,34 @@ public final class LocationClaim {
         require(true);
     }
 
-    /** Whether the rows say that this cluster holds it. Storage is asked only if they do not say either way. */
+    /** Whether the rows say that this cluster holds it. Storage is asked only if that is an {@linkplain #isOpenQuestion open question}. */
     public boolean isRecorded() {
         Tenure tenure = tenure();
-        return tenure.isHeldBy(cluster())
-                || ledger.isDrill()
-                || (!isSettled(tenure) && (isCurrent() || await(renewal())));
+        if (isUpToDate(ledger, tenure, site.home(ledger).move())) {
+            return tenure.isHeld() || ledger.isDrill();
+        } else if (!tenure.isHeldBy(cluster())) {
+            return ledger.isDrill() || isCurrent() || await(renewal());
+        }
+        try {
+            return await(renewal()) || ledger.isDrill();
+        } catch (UnavailableException _) {
+            return true; // A location that is gone for good must still be wound up.
+        }
     }
 
     /** The same without asking storage, so it may wrongly say no. */
-    public static boolean isRecorded(Ledger ledger, byte[] key) {
-        return Tenure.in(ledger.rows(), key).isHeldBy(clusterOf(ledger));
+    public static boolean isRecorded(Ledger ledger, byte[] key, long move) {
+        Tenure tenure = Tenure.in(ledger.rows(), key);
+        return tenure.isHeld() && isUpToDate(ledger, tenure, move);
     }
 
-    /** Whether the rows have yet to say who holds a location. */
-    public static boolean isOpenQuestion(Ledger ledger, byte[] key) {
-        return Tenure.in(ledger.rows(), key).cluster() != clusterOf(ledger);
+    /**
+     * Whether the rows have yet to say who holds a location in this epoch, or the location has yet to hear that the home has moved.
+     *
+     * @param move that of the cluster's {@link Home}
+     */
+    public static boolean isOpenQuestion(Ledger ledger, byte[] key, long move) {
+        return !isUpToDate(ledger, Tenure.in(ledger.rows(), key), move);
     }
 
     /** Claims a location that is new to these rows, and returns the edits that record it. */
@@ -249,31 +272,36 @@ public final class LocationClaim {
         if (!tenure.isHeldBy(cluster())) {
             return false;
         }
+        List<Claim> own = ownClaims(tenure.number());
+        Tenure current = heldUnder(own.getFirst());
         Claims claims = Claims.in(folder);
-        if (!claims.rivalsOf(cluster(), tenure.number()).isEmpty()) {
-            return false;
+        boolean isUnrivalled = claims.rivalsOf(cluster(), tenure.number()).isEmpty();
+        if (isUnrivalled
+                && !(hasSoughtOwn && current.equals(tenure))
+                && !claims.all().containsAll(own)) {
+            own.forEach(claim -> claim.leaveIn(folder));
+            // An heir of the earlier home sees these, or is seen now.
+            isUnrivalled =
+                    Claims.in(folder).rivalsOf(cluster(), tenure.number()).isEmpty();
         }
-        // The home may have moved, and a restore there is to inherit the location.
-        Claim own = new Claim(tenure.number(), cluster(), site.homes().getFirst());
-        if (!hasLeftHome && !claims.all().contains(own)) {
-            own.leaveIn(folder);
+        hasSoughtOwn = true;
+        if (isUnrivalled && !current.equals(tenure)) {
+            replace(tenure, current);
         }
-        hasLeftHome = true;
-        return true;
+        return isUnrivalled;
     }
 
     /** Inherits the location, or records that it is another's. Either stands for the rest of the epoch, so two clusters never take turns. */
     private boolean settle() {
         while (true) {
             RaftLedger.await(ledger.sync());
-            byte[] row = ledger.rows().get(site.key());
-            Tenure last = Tenure.of(row);
+            Tenure last = tenure();
             if (isBorneOut(last)) {
                 return true;
             } else if (ledger.isDrill() || (isSettled(last) && !last.isHeld())) {
                 return false;
             }
-            Tenure next = new Tenure(cluster(), epoch(), false, last.number(), last.home());
+            Tenure next = new Tenure(cluster(), epoch(), false, last.number(), last.move(), last.home());
             Claims claims = Claims.in(folder);
             if (!isSettled(last) && mayInherit(last, claims)) {
                 if (!isHeededByAll(claims)) {
@@ -283,9 +311,7 @@ public final class LocationClaim {
                 // Of two clusters that claim at once, at least one sees the other.
                 next = mayInherit(last, Claims.in(folder)) ? heldUnder(own) : next;
             }
-            var _ = applies(
-                    row == null ? new Condition.Absent(site.key()) : new Condition.StartsWith(site.key(), row),
-                    List.of(next.put(site.key())));
+            replace(last, next);
         }
     }
 
@@ -304,7 +330,7 @@ public final class LocationClaim {
 
     /** Whether this cluster's epoch has ended that of a claim's cluster. */
     private boolean isStopped(Claim rival, Claims claims) {
-        return (claims.isFromAny(rival, site.homes()) && site.sharesStore())
+        return (claims.isAtHomeInAny(rival.cluster(), site.homes()) && site.sharesStore())
                 || (Beginning.of(cluster(), ledger.rows()) == Beginning.PROMOTED
                         && rival.number() <= ledger.restoredAtMillis()
                         && wasPromotedOver(rival.cluster()));
@@ -324,14 +350,26 @@ public final class LocationClaim {
     }
 
     private Claim leave(Claims earlier) {
-        Claim own = new Claim(
-                earlier.nextNumber(ledger.now()), cluster(), site.homes().getFirst());
-        own.leaveIn(folder);
-        return own;
+        List<Claim> own = ownClaims(earlier.nextNumber(ledger.now()));
+        own.forEach(claim -> claim.leaveIn(folder));
+        return own.getFirst();
+    }
+
+    private List<Claim> ownClaims(long number) {
+        Home home = site.home(ledger);
+        return (home.addresses.isEmpty() ? List.of(NOWHERE) : home.addresses)
+                .stream()
+                        .map(address -> new Claim(number, cluster(), home.move, address))
+                        .toList();
     }
 
     private Tenure heldUnder(Claim own) {
-        return new Tenure(own.cluster(), epoch(), true, own.number(), own.home());
+        return new Tenure(own.cluster(), epoch(), true, own.number(), own.move(), own.home());
+    }
+
+    /** Does nothing if another node has changed the row first. */
+    private void replace(Tenure last, Tenure next) {
+        var _ = applies(last.isUnchanged(site.key()), List.of(next.put(site.key())));
     }
 
     private boolean applies(Condition condition, List<Edit> edits) {
@@ -340,7 +378,15 @@ public final class LocationClaim {
     }
 
     private boolean isSettled(Tenure tenure) {
-        return tenure.cluster() == cluster() && tenure.epoch() == epoch();
+        return isSettled(ledger, tenure);
+    }
+
+    private static boolean isSettled(Ledger ledger, Tenure tenure) {
+        return tenure.cluster() == clusterOf(ledger) && tenure.epoch() == epochOf(ledger);
+    }
+
+    private static boolean isUpToDate(Ledger ledger, Tenure tenure, long move) {
+        return isSettled(ledger, tenure) && (!tenure.isHeld() || tenure.move() == move);
     }
 
     private Tenure tenure() {
@@ -348,7 +394,12 @@ public final class LocationClaim {
     }
 
     private long epoch() {
-        return Epoch.of(cluster(), ledger.rows(), ledger.restoredAtMillis()).number();
+        return epochOf(ledger);
+    }
+
+    private static long epochOf(Ledger ledger) {
+        return Epoch.of(clusterOf(ledger), ledger.rows(), ledger.restoredAtMillis())
+                .number();
     }
 
     private long cluster() {

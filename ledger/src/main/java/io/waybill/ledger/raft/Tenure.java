@@ -1,10 +1,10 @@
 package io.waybill.ledger.raft;
 
+import io.waybill.ledger.Condition;
 import io.waybill.ledger.Edit;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Rows;
 import io.waybill.ledger.Unpacker;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The row that says what a cluster last learnt of its {@link LocationClaim}. A restore carries it along, and it then tells the new
@@ -12,25 +12,27 @@ import org.jspecify.annotations.Nullable;
  *
  * @param epoch the cluster's {@link Epoch} at the time
  * @param number that of the last claim under which these rows held the location, or 0
- * @param home where that claim's cluster had its home
+ * @param move the last move of its cluster's home that this claim tells of
+ * @param home where that led
  */
-public record Tenure(long cluster, long epoch, boolean isHeld, long number, long home) {
-    static final Tenure NONE = new Tenure(-1, -1, false, 0, 0);
+public record Tenure(long cluster, long epoch, boolean isHeld, long number, long move, long home) {
+    static final Tenure NONE = new Tenure(-1, -1, false, 0, 0, 0);
 
     public static Tenure in(Rows rows, byte[] key) {
-        return of(rows.get(key));
-    }
-
-    static Tenure of(byte @Nullable [] row) {
+        byte[] row = rows.get(key);
         if (row == null) {
             return NONE;
         }
         Unpacker in = new Unpacker(row);
-        return new Tenure(in.fixed(), in.fixed(), in.flag(), in.fixed(), in.fixed());
+        return new Tenure(in.fixed(), in.fixed(), in.flag(), in.fixed(), in.fixed(), in.fixed());
     }
 
     boolean isHeldBy(long other) {
         return isHeld && cluster == other;
+    }
+
+    Condition isUnchanged(byte[] key) {
+        return equals(NONE) ? new Condition.Absent(key) : new Condition.StartsWith(key, put(key).value());
     }
 
     Edit.Put put(byte[] key) {
@@ -41,6 +43,7 @@ public record Tenure(long cluster, long epoch, boolean isHeld, long number, long
                         .fixed(epoch)
                         .flag(isHeld)
                         .fixed(number)
+                        .fixed(move)
                         .fixed(home)
                         .pack());
     }

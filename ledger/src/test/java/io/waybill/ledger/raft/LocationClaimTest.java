@@ -9,6 +9,7 @@ import io.waybill.ledger.FormatLevel;
 import io.waybill.ledger.ForwardingLedger;
 import io.waybill.ledger.Gap;
 import io.waybill.ledger.KeyTag;
+import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Rows;
 import io.waybill.ledger.UnavailableException;
@@ -24,7 +25,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which of several clusters with the same rows may use one location. */
 class LocationClaimTest {
@@ -40,6 +40,8 @@ class LocationClaimTest {
         final long id;
         final long restoredAt;
         long home;
+        long move;
+        boolean isMoving;
         boolean isDrill;
         boolean namesHome = true;
         boolean mapsHome;
@@ -81,6 +83,11 @@ class LocationClaimTest {
             }
         }
 
+        void moveTo(long newHome) {
+            home = newHome;
+            move++;
+        }
+
         void edit(Edit... edits) {
             propose(new Command(null, List.of(), List.of(edits))).join();
         }
@@ -98,6 +105,11 @@ class LocationClaimTest {
         @Override
         public List<Long> homes() {
             return List.of(home);
+        }
+
+        @Override
+        public LocationClaim.Home home(Ledger ledger) {
+            return new LocationClaim.Home(move, isMoving ? List.of() : homes());
         }
 
         @Override
@@ -170,14 +182,14 @@ class LocationClaimTest {
     }
 
     @Test
-    @ExpectedToFail(value = "It goes by the row's cluster, whatever its epoch", withExceptions = AssertionError.class)
     void aClusterThatIsGoneBackToAsksAgainWhoHoldsIt() {
         live.node().require();
         live.as(Beginning.RESTORED, 2, HOME).node().adopt(false);
 
         live.edit(new Epoch(1, 3, false).put());
 
-        assertThat(LocationClaim.isOpenQuestion(live, KEY)).isTrue();
+        assertThat(LocationClaim.isOpenQuestion(live, KEY, 0)).isTrue();
+        assertThat(LocationClaim.isRecorded(live, KEY, 0)).isFalse();
     }
 
     /** On another machine or network, the home's address may lead to a copy while the location's does not. */
@@ -193,23 +205,85 @@ class LocationClaimTest {
     @Test
     void aRestoreInheritsItInAHomeToWhichTheClusterHasMoved() {
         assertThat(live.holds()).isTrue();
-        live.home = ELSEWHERE;
+        live.moveTo(ELSEWHERE);
         assertThat(live.holds()).isTrue();
 
         assertThat(live.as(Beginning.RESTORED, 2, ELSEWHERE).holds()).isTrue();
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A claim does not say which of its homes is the last",
-            withExceptions = AssertionError.class)
     void aRestoreInAHomeThatTheClusterHasLeftInheritsNothing() {
         live.node().require();
-        live.home = ELSEWHERE;
+        live.moveTo(ELSEWHERE);
         live.node().require();
         Cluster copy = live.as(Beginning.RESTORED, 2, HOME);
 
         assertThat(List.of(copy.holds(), live.holds())).containsExactly(false, true);
+    }
+
+    @Test
+    void aMoveReachesALocationThatNobodyUsesAndSoDoesTheMoveBack() {
+        live.node().require();
+        Cluster fromBefore = live.as(Beginning.RESTORED, 2, HOME);
+        live.moveTo(ELSEWHERE);
+
+        assertThat(LocationClaim.isOpenQuestion(live, KEY, live.move)).isTrue();
+        assertThat(live.node().isRecorded()).isTrue();
+        assertThat(LocationClaim.isOpenQuestion(live, KEY, live.move)).isFalse();
+        assertThat(fromBefore.holds()).isFalse();
+
+        live.moveTo(HOME);
+        assertThat(live.node().isRecorded()).isTrue();
+        assertThat(live.as(Beginning.RESTORED, 3, ELSEWHERE).holds()).isFalse();
+        assertThat(live.as(Beginning.RESTORED, 4, HOME).holds()).isTrue();
+    }
+
+    @Test
+    void nobodyInheritsFromAClusterWhoseNodesAreInTwoHomes() {
+        live.node().require();
+        live.moveTo(ELSEWHERE);
+        live.isMoving = true;
+        live.node().require();
+
+        assertThat(live.as(Beginning.RESTORED, 2, HOME).holds()).isFalse();
+        assertThat(live.as(Beginning.RESTORED, 3, ELSEWHERE).holds()).isFalse();
+        assertThat(live.holds()).isTrue();
+    }
+
+    @Test
+    void aClusterThatMovesYieldsToAnHeirThatHasNotSeenTheMove() {
+        live.node().require();
+        Cluster heir = live.as(Beginning.RESTORED, 2, HOME);
+        live.moveTo(ELSEWHERE);
+        location.beforeWrite = _ -> {
+            location.beforeWrite = _ -> {};
+            assertThat(heir.holds()).isTrue();
+        };
+
+        assertThat(List.of(live.holds(), heir.holds())).containsExactly(false, true);
+    }
+
+    @Test
+    void aMoveThatASilentLocationMissesIsToldLaterAndLosesNothingMeanwhile() {
+        live.node().require();
+        live.moveTo(ELSEWHERE);
+        location.down = true;
+        assertThat(live.node().isRecorded()).isTrue();
+        assertThat(LocationClaim.isOpenQuestion(live, KEY, live.move)).isTrue();
+
+        location.down = false;
+        assertThat(live.node().isRecorded()).isTrue();
+        assertThat(live.as(Beginning.RESTORED, 2, HOME).holds()).isFalse();
+    }
+
+    @Test
+    void aClusterThatIsGoneBackToFindsWhatWasAdoptedWithoutARequestToIt() {
+        live.node().require();
+        live.as(Beginning.RESTORED, 2, ELSEWHERE).node().adopt(false);
+
+        live.edit(new Epoch(1, 3, false).put());
+
+        assertThat(live.node().isRecorded()).isFalse();
     }
 
     @Test

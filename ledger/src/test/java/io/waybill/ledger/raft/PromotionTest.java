@@ -213,6 +213,17 @@ class PromotionTest {
     }
 
     @Test
+    void aHomeThatTheClusterHasLeftIsNoFence() {
+        east.stop("n1");
+        new HomeNote(saved().cluster(), 1, "s3://old", List.of("s3://new")).leaveIn(east.marks);
+        assertThatThrownBy(() -> promote(Fencing.IF_STOPPED, false))
+                .hasMessageContainingAll("s3://new", "--old-cluster-stopped");
+
+        new HomeNote(saved().cluster(), 2, "s3://old", List.of("s3://old")).leaveIn(east.marks);
+        assertThat(promote(Fencing.IF_STOPPED, false).obstacle()).isNull();
+    }
+
+    @Test
     void aRegionThatFailsOnlyWritesIsReadAndItsFenceIsOwed() {
         write("uncopied");
         east.stop("n1");

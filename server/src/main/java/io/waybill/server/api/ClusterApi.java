@@ -43,7 +43,7 @@ public final class ClusterApi {
     private final HealthGauges health;
     private final Runnable requireOldHome;
 
-    /** @param requireOldHome throws if a drill's claim could not halt the cluster that it was restored from */
+    /** @param requireOldHome throws if a claim of an epoch could not halt the other clusters for certain */
     public ClusterApi(
             String self,
             RaftLedger ledger,
@@ -120,10 +120,8 @@ public final class ClusterApi {
     private void takeOver(Call call) {
         JsonNode options = call.body().length > 0 ? call.json() : object();
         boolean haltRunning = options.path("halt-running").asBoolean();
-        // One that is gone back to has its own home, where its successor has left its notice.
-        if (ledger.isDrill()
-                && ledger.epoch().isOfRestoredDrill()
-                && !options.path("old-cluster-stopped").asBoolean()) {
+        boolean claims = ledger.isDrill() || ledger.epoch().number() == 0;
+        if (claims && !options.path("old-cluster-stopped").asBoolean()) {
             requireOldHome.run();
         }
         if (options.path("keep-files").asBoolean()) {

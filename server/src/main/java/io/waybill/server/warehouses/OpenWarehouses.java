@@ -3,6 +3,7 @@ package io.waybill.server.warehouses;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.util.concurrent.RateLimiter;
+import io.waybill.catalog.warehouses.FirstLocations;
 import io.waybill.catalog.warehouses.WarehouseRow;
 import io.waybill.catalog.warehouses.WarehouseRows;
 import io.waybill.ledger.Ledger;
@@ -77,7 +78,7 @@ public final class OpenWarehouses implements AutoCloseable {
     /** Whether this cluster is known to hold a warehouse. It may block. */
     public boolean holds(WarehouseId id) {
         try {
-            if (id.isFirst() || LocationClaim.isRecorded(ledger, WarehouseRows.tenureKey(id))) {
+            if (id.isFirst() || LocationClaim.isRecorded(ledger, WarehouseRows.tenureKey(id), lastMove())) {
                 return true;
             }
             OpenWarehouse warehouse = open(id);
@@ -142,7 +143,12 @@ public final class OpenWarehouses implements AutoCloseable {
 
     private boolean needsWork(WarehouseRow row) {
         return WarehouseRows.isInUse(ledger.rows(), row.id())
-                || (!row.isDropped() && LocationClaim.isOpenQuestion(ledger, WarehouseRows.tenureKey(row.id())));
+                || (!row.isDropped()
+                        && LocationClaim.isOpenQuestion(ledger, WarehouseRows.tenureKey(row.id()), lastMove()));
+    }
+
+    private long lastMove() {
+        return FirstLocations.Home.in(ledger.rows()).move();
     }
 
     /** Lets go of those that have been altered or erased. Returns whether any warehouse has changed. */
