@@ -68,6 +68,47 @@ To price that, the real `Backlog` got 8,000 made-up commits: 200 a second to 80 
 So it costs up to a fifth more while files are merely late. One file that stays away can cost a shared principal nearly everything since, and fills the heap that much sooner.
 It is kept: a commit that is given up is named, and its job can run again, whereas a job whose source rows are gone cannot. Two ways to win some back were not built. A setting would leave the default wrong for someone. Exempting streaming sinks would be a special case that rests on a summary.
 
+## Moves by two principals
+
+A job may copy rows as one principal and delete them as another, as it does between two teams' warehouses. The rule above does not tie those.
+
+### No rule can tell
+
+Take any commit C that brings rows and is given up, and any later removal R from another table. Two histories fit them.
+
+1. One job read R's table as R's principal, wrote those rows as C, and then sent R.
+2. C's rows came from elsewhere, and R's writer read its table to find what to remove.
+
+Both send the same requests, with the same principals, at the same times. Grants do not part them, since C's principal reads nothing in either. Only the rows could, and they are in the file that has not arrived. A job may also have changed them on the way.
+So a rule treats both alike. If it never loses moved rows it gives up R in the first, and so in the second. Since C and R were any, **it gives up every removal after the first commit that it gives up, and all that rests on those.**
+One line for the whole cluster does just that, so no safe rule gives up less. The old region could only do better by holding each removal until all earlier files have replicated.
+
+### What that costs
+
+The real `Backlog` got made-up commits with three files each: 10 a second to 80 tables, each with a principal of its own. Every commit to an *upserting* table is a removal. These are the commits that a promotion would give up, as means of five seeds.
+In brackets are the removals that it keeps though an earlier commit is given up, any of which could be half of a move. The limits on the wait were modelled by each removal's age at the end.
+
+| Files | Upserting tables | A removal waits for its principal alone | And for all, up to 1 minute | Up to 30 minutes | Without limit |
+| --- | --- | --- | --- | --- | --- |
+| Up to 8 s late | 8 | 63 (2) | 64 (0) | 64 (0) | 64 (0) |
+| | 40 | 63 (6) | 69 (0) | 69 (0) | 69 (0) |
+| Log-normal, half within 10 s and 99.9% within 15 minutes, for four hours | 8 | 6,303 (5,177) | 6,304 (5,176) | 7,649 (3,831) | 11,480 (0) |
+| | 40 | 6,303 (25,458) | 6,305 (25,456) | 12,522 (19,239) | 31,761 (0) |
+| Up to 8 s late, but one has not come in four hours | 8 | 1,868 (14,424) | 1,921 (14,370) | 3,632 (12,659) | 16,291 (0) |
+| | 40 | 1,868 (72,053) | 2,137 (71,783) | 10,824 (63,097) | 73,921 (0) |
+
+The log-normal lags are a guess that fits Amazon's one published figure.
+
+| Option | Outcome |
+| --- | --- |
+| Without limit | It closes the bug. But one file that stays away costs *every* team's upserting tables all of their commits since, which was four hours in place of seconds. A team whose bucket is not replicated would do that for good, and fill the heap. That is a worse loss than the bug, whose rows an earlier snapshot still has. Rejected |
+| Up to 30 minutes | Up to six times the loss, and still most of the risk. At 400 removals a second it also takes 2.9 GB of heap, by arithmetic. Rejected |
+| Up to 1 minute | Chosen. Where replication is prompt it closes the bug, for a tenth more commits. Elsewhere it costs an upserting table a minute at most |
+| The warehouse's line, in place of the principal's | It has the first option's price for a cluster with one warehouse, and leaves moves between teams open. Not built |
+
+`Backlog` has one line of everyone, out of which a command *lapses* once the log has gone on for a minute. A standby whose heap is full reads no further, so nothing would ever grow old. It then lets all lapse.
+So moved rows can still be in neither table if the copy is over a minute older than the standby's last entry, or the heap was full. By the proof, that can be narrowed at the prices above, and not closed.
+
 ## A cluster that does not archive
 
 The tester suggested comparing the marks with the receipts. Ticks move the marks too, and an idle cluster archives them only every 14 minutes, so the indexes tell nothing sooner. The marks that commits wait for were a wrong guess as well: ticks can get those.

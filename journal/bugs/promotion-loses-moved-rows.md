@@ -6,4 +6,5 @@
 - **Fix:** a commit that may remove rows rests on its principal's earlier changes.
 - **Tests:** `StandbyTest.aRemovalOfRowsIsGivenUpWithTheCommitThatMovedThem`, which fails without it, `PrecedenceTest` and `RegionTest`.
 - **Cost:** [up to a fifth more commits are given up](../standby-and-its-files.md#removals-of-rows), and far more if a shared principal's file never comes.
-- **Open:** a move by two principals, or between two warehouses without authentication. Only one line for the whole cluster would cover those, and then any late file would stop every team.
+- **A second fix,** for a move by two principals, or between two warehouses without authentication: a removal also rests on everyone's changes of the last minute. `StandbyTest.aMoveBetweenWarehousesWithoutPrincipalsIsGivenUpWhole` failed without it. It costs a table with removals up to a minute more.
+- **Open:** such a move whose copy is older than that. [No rule closes it](../standby-and-its-files.md#no-rule-can-tell) without giving up every team's removals since. `StandbyTest.soIsOneWhoseCopyHasLongLackedItsFile` is expected to fail.

@@ -53,6 +53,9 @@ final class Arrivals implements Backlog.Referee {
     private static final Duration SHORTEST_PAUSE = Duration.ofSeconds(1);
     private static final Duration LONGEST_PAUSE = Duration.ofMinutes(1);
 
+    /** For how long a change holds back the removals of other principals. A promotion may give up so much more of their tables. */
+    private static final Duration RECENT = Duration.ofMinutes(1);
+
     private final Replicas replicas;
     private final long maxPendingBytes;
     private final Duration patience;
@@ -200,6 +203,9 @@ final class Arrivals implements Backlog.Referee {
         }
         withoutFiles.forEach(backlog::release);
         withoutFiles.clear();
+        // While it is full it reads no further, and so no change would ever grow old.
+        backlog.lapse(
+                backlog.decidedMillis() - (isFull(backlog) ? 0 : Math.min(RECENT.toMillis(), patience.toMillis())));
         backlog.apply();
         excused.stream().filter(Pending::isReleased).toList().forEach(this::forget);
     }

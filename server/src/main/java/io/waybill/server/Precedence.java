@@ -4,6 +4,7 @@ import io.waybill.catalog.events.Announcement;
 import io.waybill.catalog.events.Event;
 import io.waybill.catalog.events.Event.Kind;
 import io.waybill.ledger.Command;
+import io.waybill.ledger.store.Backlog;
 import io.waybill.ledger.store.Backlog.Place;
 import io.waybill.protocol.WarehouseId;
 import io.waybill.server.security.RuleRows;
@@ -18,7 +19,8 @@ import java.util.Set;
  *
  * <ul>
  *   <li>A job may remove rows because it has just copied them. So a removal rests on its principal's changes, but for compactions, which
- *       bring no rows. Without principals, a warehouse's writers count as one.
+ *       bring no rows. Without principals, a warehouse's writers count as one. Nothing shows that two principals are one job, so it also
+ *       rests on everyone's changes, but only while those are recent. Otherwise one file that stays away would stop every team.
  *   <li>A grant or a namespace's property is meant for the tables that have its names now, as they are set up now. So it rests on its
  *       warehouse's changes of names, properties and refs. A new member of a group rests on all changes of names.
  * </ul>
@@ -59,9 +61,10 @@ final class Precedence {
         List<Place> places = new ArrayList<>(1);
         if (events.stream().anyMatch(event -> event.kind() != Kind.REPLACE)) {
             // A table's replacement and a rollback show only as a ref that has moved.
-            places.add(new Place(
-                    change.principal().isEmpty() ? change.warehouse() : change.principal(),
-                    events.stream().anyMatch(event -> REMOVALS.contains(event.kind()) || alters(event, "-ref"))));
+            boolean removes =
+                    events.stream().anyMatch(event -> REMOVALS.contains(event.kind()) || alters(event, "-ref"));
+            places.add(new Place(change.principal().isEmpty() ? change.warehouse() : change.principal(), removes));
+            places.add(new Place(Backlog.EVERYONE, removes));
         }
         boolean changesNames = events.stream().anyMatch(event -> CHANGES_OF_NAMES.contains(event.kind()));
         if (changesNames) {

@@ -11,6 +11,7 @@ import io.waybill.ledger.Command;
 import io.waybill.ledger.Condition;
 import io.waybill.ledger.Edit;
 import io.waybill.ledger.KeyTag;
+import io.waybill.ledger.store.Backlog;
 import io.waybill.ledger.store.Backlog.Place;
 import io.waybill.protocol.WarehouseId;
 import java.time.Duration;
@@ -32,6 +33,13 @@ class PrecedenceTest {
                 .allMatch(kind -> placeOf("etl", WarehouseId.FIRST, kind).equals(new Place(copy.line(), true)));
         assertThat(placeOf("other", SALES, Kind.DELETE).line()).isNotEqualTo(copy.line());
         assertThat(placeOf("etl", SALES, Kind.REPLACE)).isNull();
+    }
+
+    @Test
+    void aRemovalAlsoRestsOnEveryonesRecentCommitsButForCompactions() {
+        assertThat(placesOf("etl", SALES, Kind.APPEND)).contains(new Place(Backlog.EVERYONE, false));
+        assertThat(placesOf("other", WarehouseId.FIRST, Kind.DELETE)).contains(new Place(Backlog.EVERYONE, true));
+        assertThat(placesOf("etl", SALES, Kind.REPLACE)).isEmpty();
     }
 
     @Test

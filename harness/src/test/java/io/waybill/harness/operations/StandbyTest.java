@@ -305,14 +305,25 @@ class StandbyTest {
     }
 
     @Test
-    @ExpectedToFail("Nothing shows that the two commits are one job's")
     void aMoveBetweenWarehousesWithoutPrincipalsIsGivenUpWhole() throws IOException {
-        Table source = CATALOG.createTable(name, Lake.SCHEMA);
-        DataFile rows = append(source);
-        hide(appendInNewWarehouse("depot").location());
-        source.newDelete().deleteFile(rows).commit();
+        moveRowsToNewWarehouse("depot");
 
         assertThat(givenUp(PATIENCE)).contains("delete rests on an earlier one");
+    }
+
+    @Test
+    @ExpectedToFail(value = "Nothing shows that the two commits are one job's", withExceptions = AssertionError.class)
+    void soIsOneWhoseCopyHasLongLackedItsFile() throws IOException {
+        moveRowsToNewWarehouse("attic");
+
+        assertThat(givenUp(Duration.ZERO)).contains("delete rests on an earlier one");
+    }
+
+    private void moveRowsToNewWarehouse(String warehouse) throws IOException {
+        Table source = CATALOG.createTable(name, Lake.SCHEMA);
+        DataFile rows = append(source);
+        hide(appendInNewWarehouse(warehouse).location());
+        source.newDelete().deleteFile(rows).commit();
     }
 
     @Test

@@ -35,6 +35,7 @@ import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
 import java.util.zip.CheckedOutputStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Applies a log out of order, for a standby. Each command gets the verdict that it had in its cluster. If it applied there, it
@@ -45,6 +46,9 @@ import java.util.zip.CheckedOutputStream;
  * undoing. A transaction is one command, and stays whole. One thread uses a backlog.
  */
 public final class Backlog {
+    /** The line of all writers. One command could hold it up for good, so a barrier there waits only for those that have not {@linkplain #lapse lapsed}. */
+    public static final Object EVERYONE = new Object();
+
     /** About the heap of a command's bookkeeping, and that of each of its edits and conditions. */
     private static final int BYTES_PER_PART = 300;
 
@@ -55,6 +59,9 @@ public final class Backlog {
     private final PendingWrites writes;
     private final SequencedSet<Pending> pending = new LinkedHashSet<>();
     private final Queue<Pending> ready = new PriorityQueue<>(Comparator.comparingLong(it -> it.serial));
+
+    /** The pending commands in the line of {@link #EVERYONE} that have not lapsed, in the log's order. */
+    private final SequencedSet<Pending> recent = new LinkedHashSet<>();
 
     /** For each command that is {@linkplain #excuse excused}, those that excuse it. */
     private final Map<Pending, Collection<Pending>> excused = new HashMap<>();
@@ -89,6 +96,10 @@ public final class Backlog {
         private final long bytes;
         private final List<Place> places;
         private final List<Pending> dependents = new ArrayList<>(1);
+
+        /** The next barrier in the line of {@link #EVERYONE}, while it waits for this. */
+        private @Nullable Pending follower;
+
         private int awaited;
         private boolean released;
 
@@ -116,6 +127,10 @@ public final class Backlog {
 
         List<Place> places() {
             return places;
+        }
+
+        private Iterable<Pending> waiters() {
+            return follower == null ? dependents : Iterables.concat(dependents, List.of(follower));
         }
     }
 
@@ -158,6 +173,13 @@ public final class Backlog {
         }
     }
 
+    /** Takes the commands that were decided until some time out of the line of {@link #EVERYONE}. */
+    public void lapse(long untilMillis) {
+        while (!recent.isEmpty() && recent.getFirst().timeMillis <= untilMillis) {
+            leaveLine(recent.getFirst());
+        }
+    }
+
     /** The pending command that wrote or deleted a row last, if any has. */
     public Set<Pending> writersOf(byte[] key) {
         return writes.writersOf(key);
@@ -176,11 +198,9 @@ public final class Backlog {
             while (!ready.isEmpty() && some.size() < WRITE_COMMANDS) {
                 Pending next = ready.remove();
                 some.add(next);
-                for (Pending dependent : next.dependents) {
-                    dependent.awaited--;
-                    offer(dependent);
-                }
+                next.dependents.forEach(this::awaitOneFewer);
                 next.dependents.clear();
+                leaveLine(next);
             }
             store.applyDecided(some, decided);
             for (Pending applied : some) {
@@ -263,7 +283,7 @@ public final class Backlog {
         ListMultimap<Pending, Pending> excusedBy = ArrayListMultimap.create();
         excused.forEach((command, later) -> later.forEach(each -> excusedBy.put(each, command)));
         Set<Pending> heldUp =
-                Sets.newHashSet(Traverser.<Pending>forGraph(it -> Iterables.concat(it.dependents, excusedBy.get(it)))
+                Sets.newHashSet(Traverser.<Pending>forGraph(it -> Iterables.concat(it.waiters(), excusedBy.get(it)))
                         .breadthFirst(pending.stream()
                                 .filter(it -> !it.released && !excused.containsKey(it))
                                 .toList()));
@@ -292,11 +312,13 @@ public final class Backlog {
 
     private void add(Command command, long timeMillis, long length, boolean released) {
         int parts = 1 + command.conditions().size() + command.edits().size();
-        List<Place> places = Stream.concat(
+        Map<Boolean, List<Place>> byLapsing = Stream.concat(
                         Stream.ofNullable(PendingWrites.placeOf(command)), referee.placesOf(command).stream())
-                .toList();
+                .collect(partitioningBy(place -> place.line.equals(EVERYONE)));
+        List<Place> places = List.copyOf(requireNonNull(byLapsing.get(false)));
         Pending added = new Pending(command, places, timeMillis, serials++, length + (long) BYTES_PER_PART * parts);
         added.released = released;
+        requireNonNull(byLapsing.get(true)).forEach(place -> joinLine(added, place.isBarrier));
         for (Pending earlier : writes.beneath(added)) {
             earlier.dependents.add(added);
             added.awaited++;
@@ -308,6 +330,31 @@ public final class Backlog {
         writes.add(added);
         pending.add(added);
         bytes += added.bytes;
+    }
+
+    /** Those before the last barrier need no second follower, since that one waits for them and lapses after them. */
+    private void joinLine(Pending command, boolean isBarrier) {
+        for (Pending earlier : recent.reversed()) {
+            if (!isBarrier || earlier.follower != null) {
+                break;
+            }
+            earlier.follower = command;
+            command.awaited++;
+        }
+        recent.add(command);
+    }
+
+    private void leaveLine(Pending command) {
+        recent.remove(command);
+        if (command.follower != null) {
+            awaitOneFewer(command.follower);
+            command.follower = null;
+        }
+    }
+
+    private void awaitOneFewer(Pending command) {
+        command.awaited--;
+        offer(command);
     }
 
     private void offer(Pending command) {

@@ -25,6 +25,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -35,6 +36,7 @@ class BacklogTest {
     private static final long NOW = 1_800_000_000_000L;
 
     private final List<Pending> arrived = new ArrayList<>();
+    private Function<Command, List<Backlog.Place>> placing = _ -> List.of();
     private long index;
 
     @TempDir
@@ -79,6 +81,45 @@ class BacklogTest {
         backlog.apply();
 
         assertThat(backlog.pending()).containsExactlyElementsOf(arrived.subList(0, 3));
+    }
+
+    @Test
+    void aBarrierOfEveryoneWaitsForEarlierCommandsUntilEachIsAppliedOrHasLapsed() {
+        Backlog backlog = backlogOf(Replica.inMemory());
+        decideInEveryonesLine(backlog, false, false, true, false, true);
+        List.of(2, 3, 4).forEach(i -> backlog.release(arrived.get(i)));
+
+        backlog.lapse(arrived.getFirst().timeMillis());
+        backlog.apply();
+        assertThat(backlog.pending()).containsExactly(arrived.get(0), arrived.get(1), arrived.get(2), arrived.get(4));
+
+        backlog.release(arrived.get(1));
+        backlog.apply();
+        assertThat(backlog.pending()).containsExactly(arrived.getFirst());
+    }
+
+    @Test
+    void anExcuseThatWaitsInEveryonesLineExcusesNothingUntilThatHasLapsed() {
+        Backlog backlog = backlogOf(Replica.inMemory());
+        decideInEveryonesLine(backlog, false, false, true);
+        backlog.release(arrived.getLast());
+        backlog.excuse(arrived.get(1), List.of(arrived.getLast()));
+
+        backlog.apply();
+        assertThat(backlog.pending()).hasSize(3);
+
+        backlog.lapse(arrived.getFirst().timeMillis());
+        backlog.apply();
+        assertThat(backlog.pending()).containsExactly(arrived.getFirst());
+    }
+
+    /** One command a second, each to a table of its own. */
+    private void decideInEveryonesLine(Backlog backlog, boolean... areBarriers) {
+        for (boolean isBarrier : areBarriers) {
+            placing = _ -> List.of(new Backlog.Place(Backlog.EVERYONE, isBarrier));
+            byte[] command = Commands.encode(command(List.of(), put(rowOf(++index, "head"))));
+            backlog.decide(List.of(new Entry(index, NOW + 1000 * index, ByteBuffer.wrap(command))));
+        }
     }
 
     @Test
@@ -252,7 +293,7 @@ class BacklogTest {
 
             @Override
             public List<Backlog.Place> placesOf(Command command) {
-                return List.of();
+                return placing.apply(command);
             }
 
             @Override
