@@ -23,6 +23,39 @@ The storage that is written decides. Each such location has claims of its own, a
 | Which locations may be claimed at an upgrade? | Those that 0.6.0 would have served, once the last member has format 5 | Earlier: a claim tells an adopter that the holder will see the next one |
 | And the first warehouse's further locations? | A restore that shares one, but not the old first location, needs the operator's word | A lease for each, asked by each table's commits. It would not stop a cluster that an old backup does not name, and a copy would still halt the live cluster, whose signs of life are only in its home |
 
+## A home that moves
+
+An operator may put another location first. Marks and claims stay where they were, so [an earlier home passed for the present one](bugs/earlier-home-passes-for-the-first.md).
+The rows now have each member's first location, and count a *move* whenever the set of those changes. Whatever is left in storage names its move, and only the highest counts. Only the chosen options were built.
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| Where does a restore learn of the last home? | From a note in each of the cluster's locations (`HomeNote`) | From its rows: a backup may be older than the move. From the age of the marks: that does not tell a cluster that has moved from one that has died |
+| A note that says "moved", or one that names the home? | It names the home, and the place where it was left | "Moved" must be deleted at a move back, and a late write brings it back. Without its own place, a copy of all buckets would be refused for its original's notes |
+| Whose notes count? | Those of each cluster that the claim would halt, unless it is replaced already | Only the forebears': a successor that lives elsewhere is not in an old backup. Everyone's: an independent catalog that shares a further location would stop every restore |
+| Does a node wait for its notes? | No. It tries again every 5 s | Waiting: a further location that is down would stop the catalog at each start |
+| How does a team's location hear of a move? | By another claim with the *same* number and the new move. The node lists again before it serves | A higher number, as the tester suggested: if it landed late, it would take the location back from an adopter that had finished its wait |
+| And one that nobody uses? | Its tenure is an open question until it has the last move, so background work asks | Waiting for a request: an idle warehouse would go to a copy |
+| What while the nodes are restarted one by one? | The cluster has two homes. A restore needs both, and nobody inherits a team's location | The last one declared: a majority may still ask the earlier |
+| Does this replace the rule for promotions, `wasPromotedOver`? | No. A promotion stops a cluster whose home it does not share, so homes cannot tell which | |
+
+| Case | Outcome |
+| --- | --- |
+| A node dies between the row and its notes or claims | It or another writes them later. It serves no team's warehouse before that one's claim |
+| It dies between the notes of two locations | One without a note of its own counts as not reached, so a restore may need the operator's word |
+| It dies between a claim and its tenure | The question stays open, and is asked again |
+| An heir claims while the holder tells of its move | Each writes and then lists, so at least one yields. If both do, the warehouse needs `--adopt` |
+| A drill | Records no home, and leaves no note. Its takeover is checked as a restore is |
+| A cluster that is gone back to | Its takeover is checked against its successor's notes |
+| A standby whose settings lack the last home | Its status says that it cannot fence, and the promotion needs the operator's word. The new cluster still leaves its notice where it can |
+| A cluster of 0.6.0 | Its members are not in the row and leave no notes. Each is recorded as it is upgraded |
+
+The first version left notes only in the locations of the settings. A home that was replaced in one step then got none, and a standby that still named it believed that it could fence.
+Now each node also tries every former location once, at its start and at each move, and writes only where it finds the cluster's marks.
+
+What is left: nodes that lose their way to the old home in the same restart, as by a new endpoint or mapping, cannot leave a note there. A restore there halts nobody, and inherits no warehouse that has heard of the move.
+But if its backup is from before the move, it passes for a successor to its mirrors. A standby that still follows that place believes that it can fence, though its archive ends at the move unless that lies elsewhere. A move under 0.6.0 is unknown until the upgrade.
+
 ## Wrong guesses
 
 - **The same address was first taken for the same storage.** But `http://minio:9000`, or a directory, is another place on another network, while a team's own endpoint is not. A heartbeat in each location would tell whether the

@@ -25,6 +25,7 @@ import io.waybill.tables.state.Footprint;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.apache.iceberg.io.FileIO;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -39,20 +40,17 @@ final class OwnStorage {
 
     private final List<Location> locations;
     private final List<Long> addresses;
-    private final String member;
+    private final NodeConfig node;
     private final RateLimiter retries = RateLimiter.create(0.2);
     private CompletableFuture<Void> noting = completedFuture(null);
     private long notedMove = -1;
 
     OwnStorage(NodeConfig node) {
-        this.member = node.id();
+        this.node = node;
         String endpoint = CharMatcher.is('/')
                 .trimTrailingFrom(node.storage()
                         .getOrDefault("s3.endpoint", node.storage().getOrDefault("s3.shards", "")));
-        this.locations = node.catalog().warehouses().stream()
-                .map(name -> new Location(
-                        Homes.canonical(name), Homes.canonical(node.buckets().locate(name))))
-                .toList();
+        this.locations = node.catalog().warehouses().stream().map(this::locate).toList();
         this.addresses = locations.stream()
                 .map(location -> (LeanS3FileIO.handles(location.place()) ? endpoint : "") + " " + location.place())
                 .map(address -> Hashing.sha256().hashString(address, UTF_8).asLong())
@@ -71,30 +69,46 @@ final class OwnStorage {
                 ? completedFuture(null)
                 : FirstLocations.declare(
                                 ledger,
-                                new FirstLocations.Settings(member, locations, addresses),
+                                new FirstLocations.Settings(node.id(), locations, addresses),
                                 members,
                                 Beginning.of(epoch.cluster(), ledger.rows()) != Beginning.RESTORED)
-                        .thenRun(() -> noteSoon(DataDirectory.name(epoch.cluster()), Home.in(ledger.rows()), storage));
+                        .thenRun(() -> noteSoon(DataDirectory.name(epoch.cluster()), ledger.rows(), storage));
     }
 
     /** Nothing waits for the notes, so that a further location which is down stops only its own tables. */
-    private synchronized void noteSoon(String cluster, Home home, FileIO storage) {
+    private synchronized void noteSoon(String cluster, Rows rows, FileIO storage) {
+        Home home = Home.in(rows);
         boolean isPlain = locations.size() == 1 && home.move() == 0;
         if (isPlain || (home.move() == notedMove && !(noting.isCompletedExceptionally() && retries.tryAcquire()))) {
             return;
         }
+        Function<Location, HomeNote> noteFor =
+                where -> new HomeNote(cluster, home.move(), where.place(), home.places());
+        if (home.move() > 0 && home.move() != notedMove) {
+            // A location that has left the settings may be gone, and so is tried only once.
+            for (Location former : FirstLocations.everUsed(rows)) {
+                if (!locations.contains(former) && locate(former.name()).equals(former)) {
+                    var _ = inBackground(() -> noteFor.apply(former).leaveBesideOwnMarks(marksIn(former, storage)));
+                }
+            }
+        }
         notedMove = home.move();
         noting = CompletableFuture.allOf(locations.stream()
-                        .map(location -> CompletableFuture.runAsync(
-                                () -> new HomeNote(cluster, home.move(), location.place(), home.places())
-                                        .leaveIn(marksIn(location, storage)),
-                                Threads.VIRTUAL))
-                        .toArray(CompletableFuture[]::new))
-                .whenComplete((_, failure) -> {
-                    if (failure != null) {
-                        LOG.debug("A note of the cluster's first location is left for later", failure);
-                    }
-                });
+                .map(location -> inBackground(() -> noteFor.apply(location).leaveIn(marksIn(location, storage))))
+                .toArray(CompletableFuture[]::new));
+    }
+
+    private static CompletableFuture<Void> inBackground(Runnable noting) {
+        return CompletableFuture.runAsync(noting, Threads.VIRTUAL).whenComplete((_, failure) -> {
+            if (failure != null) {
+                LOG.debug("Cannot leave a note of the cluster's first location", failure);
+            }
+        });
+    }
+
+    private Location locate(String name) {
+        return new Location(
+                Homes.canonical(name), Homes.canonical(node.buckets().locate(name)));
     }
 
     /**

@@ -31,6 +31,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A staging cluster that is restored on a mapped bucket, while the cluster that it was copied from runs on. */
 class CopyBesideLiveTest {
@@ -113,12 +115,14 @@ class CopyBesideLiveTest {
         Node.restore(config, backup, Fencing.SAID_STOPPED);
     }
 
-    @Test
-    void aLocationThatIsNoLongerTheLiveClustersFirstDoesNotPassForItWhateverTheBackupSays() throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"s3://second,s3://warehouse", "s3://second"})
+    void aLocationThatIsNoLongerTheLiveClustersFirstDoesNotPassForItWhateverTheBackupSays(String locations)
+            throws IOException {
         NodeConfig fromBefore = mapping("second");
         live.nodes().getFirst().stop();
-        Files.writeString(dir.resolve("live/n1.properties"), "\nwarehouse=s3://second,s3://warehouse\n", APPEND);
-        live.nodes().getFirst().start();
+        Files.writeString(dir.resolve("live/n1.properties"), "\nwarehouse=" + locations, APPEND);
+        live.nodes().getFirst().start().awaitReady();
         Path later = Path.of(live.admin()
                 .post("/v1/admin/backups", Map.of("name", "later"))
                 .get("directory")

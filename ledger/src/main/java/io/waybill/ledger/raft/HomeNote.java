@@ -31,6 +31,13 @@ public record HomeNote(String cluster, long move, String place, List<String> hom
         location.write(String.format(Locale.ROOT, "%s%s-%010d-%016x", FOLDER, cluster, move, where), out.pack());
     }
 
+    /** For a location that may be someone else's by now. Without the cluster's marks, it cannot pass for its home anyway. */
+    public void leaveBesideOwnMarks(MarkStore location) {
+        if (new Epochs(location, MachineClock.REAL_TIME).hasRun(cluster)) {
+            leaveIn(location);
+        }
+    }
+
     /** Those in every location of some storage. */
     public static List<HomeNote> allIn(MarkStore storage) {
         try {

@@ -63,6 +63,17 @@ class HomeNoteTest {
         assertThat(homesBeyond()).isEmpty();
     }
 
+    @Test
+    void aFormerLocationGetsANoteOnlyIfItStillHasTheClustersMarks() {
+        HomeNote note = new HomeNote(DataDirectory.name(FOREBEAR), 1, "lake", List.of("new"));
+        note.leaveBesideOwnMarks(lake);
+        assertThat(lake.stored).isEmpty();
+
+        lake.write(note.cluster() + "/n1", new byte[0]);
+        note.leaveBesideOwnMarks(lake);
+        assertThat(homesBeyond()).containsExactly("new");
+    }
+
     private void note(long cluster, long move, String... homes) {
         new HomeNote(DataDirectory.name(cluster), move, "lake", List.of(homes)).leaveIn(lake);
     }
