@@ -59,7 +59,9 @@ class CommitCostTest {
         /** On a node that has never seen it. */
         COLD,
         /** The same, and unchanged for a minute. */
-        IDLE
+        IDLE,
+        /** On a node that has stood by for it. */
+        INHERITED
     }
 
     /** Each commit follows a load by its client. */
@@ -99,6 +101,7 @@ class CommitCostTest {
             COLD    | OUR_APPEND   |           42 |     5 |             2 |              2 |         230
             COLD    | STOCK_APPEND |           47 |     5 |             4 |              1 |         325
             COLD    | STOCK_LOAD   |           17 |     0 |             0 |              0 |         115
+            INHERITED | OUR_APPEND |           20 |     5 |             2 |              2 |         185
             IDLE    | OUR_APPEND   |           42 |     6 |             2 |              3 |         285
             IDLE    | STOCK_LOAD   |            9 |     0 |             0 |              0 |          65
             """)
@@ -205,8 +208,11 @@ class CommitCostTest {
         if (shape == Shape.IDLE) {
             catalog.advance(Duration.ofMinutes(1));
         }
-        if (shape == Shape.COLD || shape == Shape.IDLE) {
+        if (shape == Shape.COLD || shape == Shape.IDLE || shape == Shape.INHERITED) {
             owner = new MeteredNode(catalog);
+        }
+        if (shape == Shape.INHERITED) {
+            owner.standBy();
         }
     }
 

@@ -82,6 +82,12 @@ final class MeteredNode {
                 _ -> Reply.noContent());
     }
 
+    /** What that costs is not counted. */
+    void standBy() {
+        var _ = node.standBy(_ -> true);
+        reads.clear();
+    }
+
     /** Serves it on a new thread, as a node does, and waits for all the work that it started. */
     Cost serve(Request request) {
         CompletableFuture<Reply> reply = new CompletableFuture<>();

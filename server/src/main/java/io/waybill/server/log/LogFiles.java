@@ -6,8 +6,8 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.waybill.catalog.Platform;
 import io.waybill.server.http.Threads;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.Set;
@@ -42,7 +43,8 @@ import org.slf4j.LoggerFactory;
 public final class LogFiles implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(LogFiles.class);
     private static final int FILES = 10;
-    private static final int MAX_WAIT_SECONDS = 5;
+    private static final Duration MAX_WAIT = Duration.ofSeconds(5);
+    private static final Platform TIMERS = Platform.system();
     private static final long MAX_WAITING_BYTES = 8 << 20;
 
     /** A sync costs far more than a line, so while several callers wait for each, they are this far apart. */
@@ -179,7 +181,9 @@ public final class LogFiles implements AutoCloseable {
             flush();
             flushed.completeAsync(() -> null, Threads.VIRTUAL);
         });
-        return flushed.completeOnTimeout(null, MAX_WAIT_SECONDS, SECONDS);
+        // There are hundreds of flushes a second, and a timer for each would wake a thread.
+        var _ = TIMERS.after(MAX_WAIT).thenRun(() -> flushed.complete(null));
+        return flushed;
     }
 
     private void plan(long delayNanos, Runnable job) {

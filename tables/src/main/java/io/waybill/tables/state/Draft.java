@@ -655,7 +655,11 @@ public final class Draft {
                 lists.finish(),
                 new AtomicReference<>(rule == null ? null : window.known()));
         if (adoptedFile == null && newFile != null) {
-            uploads.putShared(newFile, () -> MetadataJson.file(table));
+            if (MetadataJson.hasSmallFile(table)) {
+                uploads.put(newFile, MetadataJson.file(table));
+            } else {
+                uploads.putShared(newFile, () -> MetadataJson.file(table));
+            }
         }
         return table;
     }

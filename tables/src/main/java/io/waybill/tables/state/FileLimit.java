@@ -26,9 +26,11 @@ final class FileLimit {
 
     /** Reads the history, unless its length alone gives the answer. All nodes give the same, whatever their memory. */
     static boolean fits(Definition table, Function<ListKind, HistoryList> lists) {
-        if (lists.apply(ListKind.SNAPSHOTS).size() > MAX_SNAPSHOTS) {
-            return false;
-        }
+        return lists.apply(ListKind.SNAPSHOTS).size() <= MAX_SNAPSHOTS && bytes(table, lists) <= MAX_BYTES;
+    }
+
+    /** Those of its definition and its lists, or else some number above the limit. */
+    static long bytes(Definition table, Function<ListKind, HistoryList> lists) {
         long bytes = 0;
         boolean compressed = table.compressesFiles();
         for (Segment field : table.fields()) {
@@ -37,7 +39,7 @@ final class FileLimit {
         for (ListKind kind : ListKind.values()) {
             bytes += lists.apply(kind).bytes(compressed);
         }
-        return bytes <= MAX_BYTES;
+        return bytes;
     }
 
     /** Whether the work at hand could hold a history that {@link #fits}, with some room to spare. */

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.CharMatcher;
+import com.google.common.collect.Iterables;
 import io.waybill.protocol.Placeholders;
 import io.waybill.tables.gzip.Segment;
 import io.waybill.tables.memory.Content;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** Renders a table as Iceberg's JSON by joining pieces, so that history is neither rendered nor copied again. */
 public final class MetadataJson {
     private static final long BYTES_PER_REF = 55;
+    private static final long SMALL_FILE_BYTES = 32 << 10;
     private static final long COPIES_OF_TEXT = 5;
     private static final CharMatcher NEEDS_ESCAPE =
             CharMatcher.inRange('\0', '\u001f').or(CharMatcher.anyOf("\"\\")).precomputed();
@@ -118,6 +120,15 @@ public final class MetadataJson {
     public static Content file(TableState table) {
         List<Segment> text = standard(table, false);
         return table.definition().compressesFiles() ? Segment.gzip(text) : Segment.join(text);
+    }
+
+    /** Whether that file needs no read, and takes about as long to make and to sign as a thread takes to wake. */
+    static boolean hasSmallFile(TableState table) {
+        return table.head().window() == null
+                && Iterables.all(table.lists().values(), HistoryList::isInMemory)
+                && FileLimit.bytes(table.definition(), table::list)
+                                + BYTES_PER_REF * table.refs().size()
+                        <= SMALL_FILE_BYTES;
     }
 
     /** The file that {@linkplain LogGaps marks a gap}: the definition, and a placeholder as its only snapshot. */
