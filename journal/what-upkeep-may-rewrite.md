@@ -12,7 +12,7 @@ and reading the copy back with that reader cannot notice. So the list of what is
 | The file's own footer, through the format's library | Taken. It is there when the file is read, and shows the layout, types and calendar as well. Avro has no statistics, so only its schema is checked |
 
 The guard is in the client's jar, so that the Spark job has it. Iceberg's jar for Spark hides its Parquet and ORC, but Spark brings its own, so the guard uses those and passes none of their classes to Iceberg.
-The job sees no rows. It has no check against counts and bounds, and refuses by the footer what upkeep decides by the values.
+The job sees no rows. It [compares footers](bugs/spark-job-commits-unchecked-copies.md) for counts and bounds, and refuses by the footer what upkeep decides by the values.
 
 **A wrong guess:** that writers count rightly. The first run of `JudgedRewritesTest` left 8 of 12 files of PyIceberg and PyArrow alone, since Arrow counts too few nulls for a member of a struct in a list: 10 values stated, and 6 there.
 So counts are used only for Parquet columns outside lists and maps. Bounds are used for all exact numbers, dates and times.

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 
 import io.waybill.client.Intercepted;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +43,7 @@ final class Round {
     private final Table planned;
     private final long snapshotId;
     private final Table target;
+    private final SparkGuard guard;
     private final List<RuntimeException> failures = new CopyOnWriteArrayList<>();
     private List<DeleteFile> dangling;
     private int danglingRemoved;
@@ -52,8 +54,10 @@ final class Round {
     /**
      * @param planned an object of the table that stays at the planned snapshot, so that no history is ever loaded
      * @param target another object of it, which commits
+     * @param guard the one that has passed the files
      */
-    Round(Table planned, long snapshotId, Table target, List<DeleteFile> dangling) {
+    Round(Table planned, long snapshotId, Table target, List<DeleteFile> dangling, SparkGuard guard) {
+        this.guard = guard;
         this.planned = planned;
         this.snapshotId = snapshotId;
         this.target = target;
@@ -140,15 +144,22 @@ final class Round {
 
     private RewriteFiles newRewrite() {
         RewriteFiles rewrite = target.newRewrite();
+        List<DataFile> replaced = new ArrayList<>();
+        List<DataFile> copies = new ArrayList<>();
         return Intercepted.of(RewriteFiles.class, rewrite, (method, arguments, proceed) -> {
             try {
                 if (method.equals("validateFromSnapshot") && !arguments[0].equals(snapshotId)) {
                     throw new IllegalStateException("A rewrite must be validated from the snapshot of its plan");
                 }
+                if (method.equals("deleteFile") && arguments[0] instanceof DataFile file) {
+                    replaced.add(file);
+                }
                 if (method.equals("addFile") && arguments[0] instanceof DataFile file) {
+                    copies.add(file);
                     return rewrite.addFile(NewBounds.sound(planned, file));
                 }
                 if (method.equals("commit")) {
+                    guard.checkCopies(replaced, copies);
                     commit(rewrite);
                     return null;
                 }

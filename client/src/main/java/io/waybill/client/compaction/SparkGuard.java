@@ -1,8 +1,10 @@
 package io.waybill.client.compaction;
 
+import io.waybill.client.compaction.Footer.Statistics;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -10,12 +12,14 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Semaphore;
 import org.apache.iceberg.ContentFile;
+import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileContent;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.data.Record;
 import org.apache.iceberg.formats.FormatModelRegistry;
 import org.apache.iceberg.formats.ReadBuilder;
@@ -29,7 +33,10 @@ import org.apache.iceberg.util.Tasks;
 import org.apache.iceberg.util.ThreadPools;
 import org.jspecify.annotations.Nullable;
 
-/** Applies the {@link Guard} for the Spark job. The driver reads footers, and the few columns for which they cannot vouch. */
+/**
+ * Applies the {@link Guard} and the {@link Audit} for one round of the Spark job. The driver reads footers, and the few columns for
+ * which they cannot vouch.
+ */
 final class SparkGuard {
     private static final ExecutorService READERS = ThreadPools.newExitingWorkerPool("waybill-guard", 32);
 
@@ -40,16 +47,17 @@ final class SparkGuard {
     private final Table table;
     private final @Nullable NameMapping mapping;
     private final boolean writesOrc;
+    private final Audit audit;
 
-    private SparkGuard(Table table) {
+    SparkGuard(Table table) {
+        this.audit = new Audit(table.schema());
         this.table = table;
         this.mapping = Guard.mappingOf(table);
         this.writesOrc = Guard.writesOrc(table);
     }
 
     /** Why some of the files may not be rewritten, by their locations. */
-    static Map<String, String> faultsOf(Table table, List<FileScanTask> tasks) {
-        SparkGuard guard = new SparkGuard(table);
+    Map<String, String> faultsOf(List<FileScanTask> tasks) {
         Map<String, String> ofKeys = new ConcurrentHashMap<>();
         Map<String, DeleteFile> keys = new ConcurrentHashMap<>();
         tasks.stream()
@@ -58,7 +66,7 @@ final class SparkGuard {
                 .forEach(file -> keys.putIfAbsent(file.location(), file));
         forEach(keys.values(), file -> {
             try {
-                guard.checkKeys(file);
+                checkKeys(file);
             } catch (LeftAlone e) {
                 ofKeys.put(file.location(), Guard.blame(file, e));
             }
@@ -66,12 +74,26 @@ final class SparkGuard {
         Map<String, String> faults = new ConcurrentHashMap<>();
         forEach(tasks, task -> {
             try {
-                guard.check(task, ofKeys);
+                check(task, ofKeys);
             } catch (LeftAlone e) {
                 faults.put(task.file().location(), String.valueOf(e.getMessage()));
             }
         });
         return faults;
+    }
+
+    /** @throws Audit.Failure unless these copies of files that have passed may be committed */
+    void checkCopies(List<DataFile> replaced, List<DataFile> copies) {
+        Map<DataFile, Footer> footers = new ConcurrentHashMap<>();
+        try {
+            forEach(
+                    copies,
+                    file -> footers.put(
+                            file, Footer.of(file.format(), table.io().newInputFile(file))));
+        } catch (RuntimeException e) {
+            throw new Audit.Failure("The footer of a new file cannot be read: " + e);
+        }
+        audit.check(replaced, footers);
     }
 
     private static <T> void forEach(Iterable<T> files, Tasks.Task<T, IOException> check) {
@@ -89,18 +111,23 @@ final class SparkGuard {
                 throw new LeftAlone(fault);
             }
         }
-        if (isEncrypted(task.file())) {
-            return;
+        if (table.properties().containsKey(TableProperties.ENCRYPTION_TABLE_KEY)) {
+            throw new LeftAlone("The table is encrypted");
         }
+        requirePlain(task.file());
+        task.deletes().forEach(SparkGuard::requirePlain);
         Set<Integer> constants = PartitionUtil.constantsMap(task).keySet();
-        check(task.file(), table.io().newInputFile(task.file()), table.schema(), constants, mapping);
+        Map<Integer, Statistics> stated = new HashMap<>(
+                check(task.file(), table.io().newInputFile(task.file()), table.schema(), constants, mapping));
+        stated.keySet().removeAll(constants);
+        audit.expect(task, stated);
     }
 
-    private void check(
+    private Map<Integer, Statistics> check(
             ContentFile<?> entry, InputFile file, Schema columns, Set<Integer> constants, @Nullable NameMapping names)
             throws IOException {
-        Times times =
-                Guard.check(entry, file, columns, constants, names, writesOrc).times();
+        Guard.Passed passed = Guard.check(entry, file, columns, constants, names, writesOrc);
+        Times times = passed.times();
         int bytes = times.isEmpty() ? 0 : (int) Math.min(entry.fileSizeInBytes(), BYTES_READ_AT_ONCE);
         reading.acquireUninterruptibly(bytes);
         try {
@@ -108,6 +135,7 @@ final class SparkGuard {
         } finally {
             reading.release(bytes);
         }
+        return passed.statistics();
     }
 
     private static CloseableIterable<Record> open(
@@ -125,11 +153,9 @@ final class SparkGuard {
         if (!Guard.hasPlainKey(deletes, key)) {
             throw new LeftAlone(Guard.ODD_KEY);
         }
-        if (isEncrypted(deletes)) {
-            return;
-        }
+        requirePlain(deletes);
         InputFile file = table.io().newInputFile(deletes);
-        check(deletes, file, key, Set.of(), null);
+        var unused = check(deletes, file, key, Set.of(), null);
         if (key.columns().stream().noneMatch(column -> column.type().typeId() == Type.TypeID.STRING)) {
             return;
         }
@@ -144,9 +170,11 @@ final class SparkGuard {
         }
     }
 
-    /** Its footer is too, and only Iceberg's own writers make such files. */
-    private static boolean isEncrypted(ContentFile<?> file) {
-        return file.keyMetadata() != null;
+    /** The job's catalog has no keys, so it could neither read such a file's footer nor encrypt its copy. */
+    private static void requirePlain(ContentFile<?> file) {
+        if (file.keyMetadata() != null) {
+            throw new LeftAlone(file.location() + " is encrypted");
+        }
     }
 
     private NestedField keyColumn(int id) {

@@ -97,11 +97,12 @@ final class TableCompaction {
             if (groups.isEmpty()) {
                 return "over budget";
             }
-            groups = passing(table, groups);
+            SparkGuard guard = new SparkGuard(table);
+            groups = passing(guard, groups);
             if (groups.isEmpty()) {
                 continue;
             }
-            Tally round = new Round(table, snapshot.snapshotId(), loader.get(), plan.dangling())
+            Tally round = new Round(table, snapshot.snapshotId(), loader.get(), plan.dangling(), guard)
                     .run(spark.actions(), groups, spark.parallelism());
             total = total.plus(round);
             lostRounds = round.dataFilesRemoved() == 0 ? lostRounds + 1 : 0;
@@ -112,9 +113,9 @@ final class TableCompaction {
     }
 
     /** What is left of the groups without the files that may not be rewritten. */
-    private List<List<FileScanTask>> passing(Table table, List<List<FileScanTask>> groups) {
+    private List<List<FileScanTask>> passing(SparkGuard guard, List<List<FileScanTask>> groups) {
         List<FileScanTask> tasks = groups.stream().flatMap(List::stream).toList();
-        Map<String, String> faults = SparkGuard.faultsOf(table, tasks);
+        Map<String, String> faults = guard.faultsOf(tasks);
         // Their table keeps its rank, so they would otherwise take the budget of every run.
         budget.refund(Plan.bytesOf(tasks.stream()
                 .filter(task -> faults.containsKey(task.file().location()))

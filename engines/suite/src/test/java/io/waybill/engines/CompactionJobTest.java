@@ -57,6 +57,26 @@ class CompactionJobTest extends CompactionScenario {
     }
 
     @Test
+    void theJobLeavesAnEncryptedFileAndCommitsNoCopyThatItsWritersContradict() throws Exception {
+        ModelledTable keyed = create("keyed", 1, Map.of());
+        keyed.append(120);
+        String encrypted = keyed.appendWithKey();
+        ModelledTable misread = create("misread", 1, Map.of());
+        misread.append(120);
+        misread.appendWithWrongBounds();
+
+        try (SubmittedCompaction job = submit(0)) {
+            assertThat(job.awaitExit(1))
+                    .contains(encrypted + " is encrypted", "misread: failed", "a value of revision outside the bounds");
+        }
+
+        assertThat(keyed.total("data-files")).isEqualTo(2);
+        assertThat(misread.total("data-files")).isEqualTo(121);
+        assertThat(keyed.total("records")).isEqualTo(121);
+        misread.assertRowsMatchTheModel();
+    }
+
+    @Test
     void theJobRewritesNoMoreThanItsBudgetAllows() throws Exception {
         ModelledTable scans = create("scans", 1, Map.of());
         scans.append(300);

@@ -4,6 +4,8 @@ import static org.apache.iceberg.types.Types.NestedField.required;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +13,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.PartitionSpec;
@@ -71,6 +74,38 @@ final class ModelledTable {
     /** Adds a file in a partition of its own. It is never compacted, so Iceberg drops no later delete file by itself. */
     void appendLoneFile() throws IOException {
         table.newAppend().appendFile(write(row(-1, 0))).commit();
+    }
+
+    /** Adds a file whose entry says that it is encrypted. */
+    String appendWithKey() throws IOException {
+        DataFile file = write(row(ids.getAndIncrement(), 0));
+        table.newAppend()
+                .appendFile(DataFiles.builder(SPEC)
+                        .copy(file)
+                        .withEncryptionKeyMetadata(ByteBuffer.wrap(new byte[] {1}))
+                        .build())
+                .commit();
+        return file.location();
+    }
+
+    /** Adds a file whose footer has bounds on {@code revision} that leave out its row, as a misreading would show. */
+    void appendWithWrongBounds() throws IOException {
+        int revision = 0x5A5A5A5A;
+        DataFile file = write(row(ids.getAndIncrement(), revision));
+        ByteBuffer bytes;
+        try (var in = table.io().newInputFile(file).newStream()) {
+            bytes = ByteBuffer.wrap(in.readAllBytes()).order(ByteOrder.LITTLE_ENDIAN);
+        }
+        int footerEnd = bytes.limit() - 8;
+        for (int at = footerEnd - bytes.getInt(footerEnd); at < footerEnd; at++) {
+            if (bytes.getInt(at) == revision) {
+                bytes.putInt(at, 1);
+            }
+        }
+        try (var out = table.io().newOutputFile(file.location()).createOrOverwrite()) {
+            out.write(bytes.array());
+        }
+        table.newAppend().appendFile(file).commit();
     }
 
     /** Replaces a row by an equality delete, as Flink does. */
