@@ -16,8 +16,7 @@ final class Appointments {
     private static final int MOST_PER_SECOND = 10_000;
 
     /** @param next another request of the same identity, as a client's loads of one table are */
-    private record Expected(
-            long refusedAt, int refusals, @Nullable Expected next) {}
+    private record Expected(long refusedAt, @Nullable Expected next) {}
 
     private final NavigableMap<Long, Map<Integer, Expected>> bySecond = new TreeMap<>();
 
@@ -26,12 +25,11 @@ final class Appointments {
         if (due.size() < MOST_PER_SECOND) {
             due.compute(
                     refused.identity(),
-                    (_, others) -> new Expected(
-                            refused.refusedAt == 0 ? now : refused.refusedAt, refused.refusals + 1, others));
+                    (_, others) -> new Expected(refused.refusedAt == 0 ? now : refused.refusedAt, others));
         }
     }
 
-    /** Tells a ticket of its earlier refusals, if it is expected. */
+    /** Tells a ticket of its first refusal, if it is expected. */
     void keep(Ticket ticket, long now) {
         if (bySecond.isEmpty()) {
             return;
@@ -43,7 +41,6 @@ final class Appointments {
             if (expected != null) {
                 due.computeIfPresent(identity, (_, _) -> expected.next);
                 ticket.refusedAt = expected.refusedAt;
-                ticket.refusals = expected.refusals;
                 return;
             }
         }

@@ -6,7 +6,7 @@ import java.util.stream.IntStream;
 
 /**
  * When refused clients are to come back. The backlog waits at the clients, where it costs the node nothing, and each coming
- * second is given as many of them as the node has lately served in one.
+ * second is given as many of them as the node should have room for.
  */
 final class Book {
     /** In seconds. Our clients try a read for 30 s, so each request gets a last try within that, at the front of its line. */
@@ -46,6 +46,11 @@ final class Book {
             away = IntStream.rangeClosed(awayBefore == 0 ? Math.ceilDiv(2 * longest, 3) : longest, longest)
                     .reduce((a, b) -> returns[slot(current + b)] < returns[slot(current + a)] ? b : a)
                     .orElseThrow();
+        } else if (away > 1
+                && away < longest
+                && returns[slot(current + away)] > returns[slot(current + away + 1)] + perSecond / 2) {
+            // Times away are whole seconds, so a second that was filled in a moment would have all its returns in one.
+            away++;
         }
         returns[slot(current + away)]++;
         lastReturn = Math.max(lastReturn, current + away);

@@ -7,10 +7,13 @@ import org.jspecify.annotations.Nullable;
 
 /** What a node has lately seen of one client: whether its loads lead to commits, what it has begun, and its timeout. */
 final class Client {
-    /** Each change earns a client so many reads that count as a writer's. */
+    /** A client is a writer while it makes a change for so many reads. */
     private static final int CREDIT_PER_CHANGE = 4;
 
     private static final int MOST_CREDIT = 64;
+
+    /** So the odd commit of a client that mostly reads does not put its next reads among the writers'. */
+    private static final int MOST_DEBT = 16;
 
     private static final double FEW_READS = 8;
     private static final long READS_REMEMBERED = 2 * SECOND;
@@ -37,7 +40,6 @@ final class Client {
     /** The kind of a read that begins an operation. */
     Kind read(long now) {
         if (credit > 0) {
-            credit--;
             return Kind.NEW;
         }
         reads = 1 + reads * Math.exp((double) Math.min(0, readAt - now) / READS_REMEMBERED);
@@ -47,11 +49,6 @@ final class Client {
 
     int recentReads() {
         return (int) reads;
-    }
-
-    /** For a writer's read that was not served. */
-    void refund() {
-        credit = Math.min(credit + 1, MOST_CREDIT);
     }
 
     /**
@@ -64,7 +61,9 @@ final class Client {
         return hasLoaded;
     }
 
-    void loaded() {
+    /** @param isFirst of its operation */
+    void loaded(boolean isFirst) {
+        credit = isFirst ? Math.max(credit - 1, -MOST_DEBT) : credit;
         loads = Math.min(loads + 1, MOST_CREDIT);
     }
 

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Line {
     private static final long BRIEF_WAIT = 100 * MILLI;
+    /** For so long one that has returned lets first tries pass, which keeps them prompt while there is room for both. */
+    private static final long GRACE = 50 * MILLI;
+
     private static final long LONGEST_HOLD = 10 * SECOND;
     private static final long STANDS_AFTER_REFUSAL = SECOND;
 
@@ -31,11 +34,14 @@ final class Line {
         }
     }
 
+    private static final int RETURNED = 1;
+    private static final Place BEFORE_FIRST_TRIES = new Place(RETURNED + 1, Long.MIN_VALUE, 0);
+
     private final NavigableMap<Place, Ticket> tickets = new TreeMap<>();
     private long arrivals;
     private long standsUntil;
 
-    /** What others wait for goes first, then what has begun, then what was refused longest ago, and then the clients that have read least. */
+    /** What others wait for goes first, then what has begun, then what has returned, and then the clients that have read least. */
     void add(Ticket ticket, long now) {
         long number = ++arrivals;
         ticket.line = this;
@@ -44,18 +50,25 @@ final class Line {
         } else if (ticket.kind == Kind.BEGUN) {
             ticket.place = new Place(0, 0, number);
         } else if (ticket.refusedAt != 0) {
-            ticket.place = new Place(1, ticket.refusedAt, number);
+            ticket.place = new Place(RETURNED, 0, number);
         } else {
             int reads = ticket.kind == Kind.READING ? ticket.client.recentReads() : 0;
-            ticket.place = new Place(2 + reads, stands(now) ? -number : number, number);
+            ticket.place = new Place(RETURNED + 1 + reads, stands(now) ? -number : number, number);
         }
         tickets.put(ticket.place, ticket);
     }
 
     /** The request that is next, if any. */
     @Nullable
-    Ticket peek() {
-        return tickets.isEmpty() ? null : tickets.firstEntry().getValue();
+    Ticket peek(long now) {
+        if (tickets.isEmpty()) {
+            return null;
+        }
+        Ticket first = tickets.firstEntry().getValue();
+        var firstTry = first.place.rank == RETURNED && first.waited(now) < GRACE
+                ? tickets.ceilingEntry(BEFORE_FIRST_TRIES)
+                : null;
+        return firstTry == null ? first : firstTry.getValue();
     }
 
     void remove(Ticket ticket) {
@@ -98,13 +111,13 @@ final class Line {
             Ticket ticket = lastFirst.next();
             long waited = ticket.waited(now);
             boolean isEarly = refused < mostEarly && stands(now) && ticket.isFirstTry() && waited >= BRIEF_WAIT;
-            boolean isSpent = isEarly || ticket.kind.hasWaitedInFull(waited);
+            boolean isSpent = isEarly || ticket.hasWaitedInFull(now);
             if (isSpent) {
                 standsUntil = now + STANDS_AFTER_REFUSAL;
             }
             // Those that are held back leave a few at a time, or a crowd that came together would come back together.
             boolean isKept = ticket.account.isHeldBack(now)
-                    ? waited < LONGEST_HOLD && (refused >= mostEarly / 10 || !ticket.kind.hasWaitedInFull(waited))
+                    ? waited < LONGEST_HOLD && (refused >= mostEarly / 10 || !ticket.hasWaitedInFull(now))
                     : !isSpent;
             if (isKept && !ticket.isNearItsDeadline(now)) {
                 longest = Math.max(longest, waited);

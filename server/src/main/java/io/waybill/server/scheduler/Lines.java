@@ -38,9 +38,6 @@ final class Lines {
     /** For each line and core. That is 1,000 a second. */
     private static final int EARLY_REFUSALS_PER_SWEEP = 20;
 
-    /** Iceberg's client resends a request five times. */
-    private static final int MANY_REFUSALS = 3;
-
     private static final int MOST_CLIENTS = 20_000;
     private static final long ACCOUNT_KEPT = 600 * SECOND;
 
@@ -147,7 +144,7 @@ final class Lines {
         if (!holding.isEmpty()) {
             for (Gate gate : List.copyOf(holding)) {
                 for (Ticket next;
-                        (next = gate.line.peek()) != null
+                        (next = gate.line.peek(now)) != null
                                 && gate.admits(next, now)
                                 && hasRoomFor(next, now)
                                 && room.onCores(); ) {
@@ -302,6 +299,7 @@ final class Lines {
         if (!ticket.isLengthy()) {
             ticket.alike.note(false);
         }
+        ticket.account.demand.finish(ticket);
         Usage.Tally tally = ticket.account.tally;
         tally.served++;
         tally.bytes += ticket.request.body().length + bytes;
@@ -333,10 +331,7 @@ final class Lines {
             return Kind.BEGUN;
         }
         appointments.keep(ticket, now);
-        Kind kind = ticket.isChange ? Kind.NEW : ticket.client.read(now);
-        // Its retries are running out, so it goes to the front of the new reads.
-        boolean isOverdue = kind.onlyReads() && ticket.refusals >= MANY_REFUSALS;
-        return ticket.refusals == 0 || isOverdue ? kind : kind.returned();
+        return ticket.isChange ? Kind.NEW : ticket.client.read(now);
     }
 
     private void enqueue(Ticket ticket, long now) {
@@ -346,7 +341,7 @@ final class Lines {
         Account account = ticket.account;
         if (ticket.request.operation() == Operation.BORROW) {
             start(ticket, now); // A loan serves work that is in service already.
-        } else if (waiting.isEmpty() && hasRoomFor(ticket, now) && room.onCores()) {
+        } else if (waiting.isEmpty() && account.isDue(ticket, now) && hasRoomFor(ticket, now) && room.onCores()) {
             startOrHold(ticket, now);
         } else {
             account.line(ticket.kind).add(ticket, now);
@@ -398,7 +393,7 @@ final class Lines {
         for (var all = waiting.iterator(); all.hasNext(); ) {
             Account account = all.next();
             long tag = Math.max(account.tag, lastTag);
-            Ticket first = tag < bestTag ? account.next() : null;
+            Ticket first = tag < bestTag ? account.next(now) : null;
             if (first != null && hasRoomFor(first, now)) {
                 best = first;
                 bestTag = tag;
@@ -454,7 +449,7 @@ final class Lines {
         if (ticket.isChange) {
             ticket.client.changed();
         } else {
-            ticket.client.loaded();
+            ticket.client.loaded(ticket.kind != Kind.BEGUN);
         }
     }
 
@@ -504,9 +499,6 @@ final class Lines {
         if (ticket.kind == Kind.BEGUN) {
             ticket.client.grantPass(ticket.tableId, now);
             return;
-        }
-        if (!ticket.isChange && !ticket.kind.onlyReads()) {
-            ticket.client.refund();
         }
         appointments.add(ticket, now, secondsAway);
     }

@@ -9,6 +9,9 @@ import io.waybill.protocol.Problem;
  * back together. Any thread may use it.
  */
 public final class Overflow {
+    /** In a second. */
+    private static final double RETURNS_PER_CORE = 100;
+
     private final Book book = new Book();
     private final long origin = System.nanoTime() - Time.START;
     private final int cores;
@@ -25,6 +28,6 @@ public final class Overflow {
     }
 
     private synchronized int secondsAway() {
-        return book.appoint(System.nanoTime() - origin, Account.FEWEST_RETURNS_PER_CORE * cores, 0);
+        return book.appoint(System.nanoTime() - origin, RETURNS_PER_CORE * cores, 0);
     }
 }

@@ -247,6 +247,7 @@ public final class Scheduler {
 
         @Override
         public void execute(Runnable task) {
+            ticket.tookThread = true;
             room.execute(task);
         }
 

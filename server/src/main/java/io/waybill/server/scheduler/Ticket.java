@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 final class Ticket {
     private static final int UUID_LENGTH = 36;
 
+    /** Part of an operation that has begun waits twice as long. */
+    static final long LONGEST_WAIT = 2 * Time.SECOND;
+
     enum State {
         WAITING,
         /** It has left its line, and is refused unless it turns out to be a replay. */
@@ -61,14 +64,16 @@ final class Ticket {
     Line.Place place;
     /** When an earlier sending of it was first refused, or 0. */
     long refusedAt;
-    /** How many earlier sendings were refused. */
-    int refusals;
+    /** The first tries a second of its sort when it arrived. */
+    double offered;
 
     boolean isReplay;
     /** Whether requests in service may be waiting for it. That is found out when it meets a closed gate. */
     boolean isAwaited;
     /** Above 0 while it is in service and only waits for another request. One that is forwarded does nothing else. */
     int waits;
+    /** Whether its service took a thread, which that of a warm load does not. */
+    volatile boolean tookThread;
     /** What it has cost so far. */
     long cost;
 
@@ -119,7 +124,12 @@ final class Ticket {
     }
 
     boolean isNearItsDeadline(long now) {
-        return kind.leavesTooLittle(age(now), deadline.isStated() ? deadline.timeoutNanos() : client.timeout(now));
+        long timeout = deadline.isStated() ? deadline.timeoutNanos() : client.timeout(now);
+        return age(now) >= timeout / (isFirstTry() ? 4 : 2);
+    }
+
+    boolean hasWaitedInFull(long now) {
+        return waited(now) >= (kind == Kind.BEGUN ? 2 * LONGEST_WAIT : LONGEST_WAIT);
     }
 
     /** An identity is a UUID, to which our client adds its thread, or else an address, whose port a timeout changes. */

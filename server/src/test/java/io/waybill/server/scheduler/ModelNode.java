@@ -6,6 +6,7 @@ import static io.waybill.server.scheduler.Time.SECOND;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.waybill.catalog.Caller;
+import io.waybill.catalog.Deadline;
 import io.waybill.catalog.Operation;
 import io.waybill.catalog.Reply;
 import io.waybill.catalog.Request;
@@ -29,8 +30,6 @@ import org.apache.iceberg.catalog.Namespace;
  * takes a third of its core time at its start and the rest after storage. Receiving, refusing and reconnecting cost time too.
  */
 final class ModelNode extends Clock implements Machine, Backend {
-    private static final long COMMIT_NANOS = 900_000;
-    private static final long REFUSE_NANOS = 20_000;
     private static final long CONNECT_NANOS = 150_000;
     private static final long GIVE_UP_NANOS = 30 * SECOND;
 
@@ -53,6 +52,12 @@ final class ModelNode extends Clock implements Machine, Backend {
         /** What each request costs besides, in a loop that meters it. */
         long loopNanos;
 
+        /** A job takes its first steps again for each further table, as a transaction does. */
+        int stepsForEachTable = Integer.MAX_VALUE;
+        /** Each client's. A request that finds them all busy waits at its client, outside its timeout. */
+        int mostConnections = Integer.MAX_VALUE;
+
+        boolean statesItsTimeout;
         boolean obeysRetryAfter = true;
         int mostResends = Integer.MAX_VALUE;
         int timeouts;
@@ -103,11 +108,22 @@ final class ModelNode extends Clock implements Machine, Backend {
         }
     }
 
+    /** One client's connections. */
+    private static final class Pool {
+        final Deque<Runnable> waiting = new ArrayDeque<>();
+        int open;
+        int busy;
+    }
+
+    private record Connection(Request request, Runnable receive) {}
+
     private record Task(long nanos, Runnable then) {}
 
     private final Deque<Task> runQueue = new ArrayDeque<>();
     private final Set<Caller> decided = new HashSet<>();
     private final Map<String, Group> groups = new HashMap<>();
+    private final Map<String, Pool> pools = new HashMap<>();
+    private final Deque<Connection> acceptQueue = new ArrayDeque<>();
     private final SplittableRandom random;
     private final Scheduler scheduler = new Scheduler(this, this, 4096);
     private final Means unscheduled = new Means() {
@@ -124,6 +140,10 @@ final class ModelNode extends Clock implements Machine, Backend {
     private long loopFreeAt;
     private long storageFreeAt;
     private boolean isComputing;
+    private long commitNanos = 900_000;
+    private long refuseNanos = 20_000;
+    private boolean isAccepting;
+    private boolean isSecured;
 
     /** Without the scheduler, every request starts at once. */
     boolean hasRule = true;
@@ -131,9 +151,24 @@ final class ModelNode extends Clock implements Machine, Backend {
     long storageGapNanos;
     /** What a request costs whether it is served or refused. TLS, tokens and the audit log make that much more. */
     long receiveNanos = 20_000;
+    /** The core's, as a part of its usual speed. */
+    double speed = 1;
+
+    int handshakes;
 
     ModelNode(long seed) {
         random = new SplittableRandom(seed);
+    }
+
+    /**
+     * Takes the prices that were measured on nodes with TLS, tokens and the audit log. A load needs only the event loop, and
+     * refusing it costs more than serving it.
+     */
+    void secure() {
+        receiveNanos = 140_000;
+        refuseNanos = 40_000;
+        commitNanos = 1_780_000;
+        isSecured = true;
     }
 
     void offer(Group group, int perSecond, int fromSecond, int toSecond) {
@@ -196,31 +231,81 @@ final class ModelNode extends Clock implements Machine, Backend {
         if (now - job.due > GIVE_UP_NANOS || job.refusals > group.mostResends) {
             return;
         }
-        Request request = new Request(
-                group.steps.get(job.step), Namespace.of(group.name), "t" + job.due, Map.of(), new byte[0], job.caller);
+        Pool pool = pools.computeIfAbsent(job.caller.client(), _ -> new Pool());
+        if (pool.busy >= group.mostConnections) {
+            pool.waiting.add(() -> send(group, job));
+            return;
+        }
+        boolean connects = ++pool.busy > pool.open;
+        pool.open += connects ? 1 : 0;
+        Request request = requestOf(group, job);
         CompletableFuture<Reply> answer = new CompletableFuture<>();
         at(now + group.timeoutNanos, () -> {
             if (answer.complete(Reply.noContent().with("Timed-Out", true))) {
                 group.timeouts++;
                 request.abandoned().complete(null);
                 spend(CONNECT_NANOS, () -> {});
+                pool.open--;
+                release(group, pool);
                 send(group, job);
             }
         });
-        spend(receiveNanos, () -> {
+        Runnable receive = () -> spend(receiveNanos, () -> {
             var _ = (hasRule ? scheduler.serve(request) : workOf(request).start(unscheduled)).thenAccept(reply -> {
                 Runnable hear = () -> {
                     if (answer.complete(reply)) {
+                        release(group, pool);
                         hear(group, job, reply);
                     }
                 };
                 if (reply.status() >= 429) {
-                    spend(REFUSE_NANOS, hear);
+                    spend(refuseNanos, hear);
                 } else {
                     hear.run();
                 }
             });
         });
+        if (connects && isSecured) {
+            acceptQueue.push(new Connection(request, receive));
+            if (!isAccepting) {
+                accept();
+            }
+        } else {
+            receive.run();
+        }
+    }
+
+    /** A few for each round of the loop, newest first, and none whose client has gone. */
+    private void accept() {
+        isAccepting = !acceptQueue.isEmpty();
+        for (int taken = 0; taken < 16 && !acceptQueue.isEmpty(); ) {
+            Connection next = acceptQueue.pop();
+            if (!next.request.abandoned().isDone()) {
+                taken++;
+                handshakes++;
+                spend(MILLI, next.receive);
+            }
+        }
+        if (isAccepting) {
+            spend(0, () -> spend(0, this::accept));
+        }
+    }
+
+    private static Request requestOf(Group group, Job job) {
+        return new Request(
+                group.steps.get(job.step),
+                Namespace.of(group.name),
+                "t" + job.due + "-".repeat(job.step / group.stepsForEachTable),
+                group.statesItsTimeout ? Map.of(Deadline.TIMEOUT, Long.toString(group.timeoutNanos / MILLI)) : Map.of(),
+                new byte[0],
+                job.caller);
+    }
+
+    private static void release(Group group, Pool pool) {
+        pool.busy--;
+        while (pool.busy < group.mostConnections && !pool.waiting.isEmpty()) {
+            pool.waiting.remove().run();
+        }
     }
 
     private void hear(Group group, Job job, Reply reply) {
@@ -239,8 +324,13 @@ final class ModelNode extends Clock implements Machine, Backend {
     }
 
     private CompletableFuture<Reply> serve(Group group, Request request, Means means) {
+        if (isSecured && !request.operation().mutates()) {
+            CompletableFuture<Reply> reply = new CompletableFuture<>();
+            at(now, () -> reply.complete(Reply.noContent()));
+            return reply;
+        }
         boolean isNew = request.operation().mutates() && decided.add(request.caller());
-        long cost = isNew ? COMMIT_NANOS : group.loadNanos;
+        long cost = isNew ? commitNanos : group.loadNanos;
         long storage = group.storageNanos / 2 + random.nextLong(group.storageNanos);
         CompletableFuture<Reply> reply = new CompletableFuture<>();
         Runnable finish = () -> compute(cost - cost / 3, () -> reply.complete(Reply.noContent()));
@@ -276,7 +366,7 @@ final class ModelNode extends Clock implements Machine, Backend {
         Task task = runQueue.poll();
         isComputing = task != null;
         if (task != null) {
-            coreFreeAt = Math.max(coreFreeAt, now) + task.nanos;
+            coreFreeAt = Math.max(coreFreeAt, now) + (long) (task.nanos / speed);
             at(coreFreeAt, () -> {
                 task.then.run();
                 computeNext();
@@ -286,8 +376,17 @@ final class ModelNode extends Clock implements Machine, Backend {
 
     /** On the event loop, which takes the core from requests' threads. */
     private void spend(long nanos, Runnable then) {
-        coreFreeAt = Math.max(coreFreeAt, now) + nanos;
-        loopFreeAt = Math.max(loopFreeAt, now) + nanos;
+        long took = (long) (nanos / speed);
+        Runnable takeCore = () -> coreFreeAt = Math.max(coreFreeAt, now) + took;
+        loopFreeAt = Math.max(loopFreeAt, now);
+        if (isSecured) {
+            // Such a loop can have more work than the core can do, and then gets only half of it.
+            at(loopFreeAt, takeCore);
+            loopFreeAt += isComputing ? 2 * took : took;
+        } else {
+            takeCore.run();
+            loopFreeAt += took;
+        }
         at(loopFreeAt, then);
     }
 }

@@ -171,7 +171,7 @@ class SchedulerTest {
     }
 
     @Test
-    void aRequestThatKeepsItsAppointmentPassesNewOnesAndOneThatIsEarlyDoesNot() {
+    void aRequestThatKeepsItsAppointmentSoonPassesNewOnesAndOneThatIsEarlyDoesNot() {
         Sent punctual = node.send(APPEND, "punctual");
         Sent early = node.send(APPEND, "early");
         node.pass(2050);
@@ -181,18 +181,28 @@ class SchedulerTest {
 
         node.sendMany(5, () -> request(APPEND, "new"));
         node.resend(punctual);
+        node.pass(50);
         assertThat(node.startedOnceFree()).startsWith("punctual").doesNotContain("early");
     }
 
     @Test
-    void aLoadThatWasRefusedThreeTimesGoesBeforeNewLoads() {
+    void aRequestThatHasOnlyJustReturnedLetsANewOnePass() {
+        Sent returned = node.send(APPEND, "returned");
+        node.pass(3050);
+        node.resend(returned);
+        node.send(APPEND, "new");
+
+        assertThat(node.startedOnceFree()).containsExactly("new", "returned");
+    }
+
+    @Test
+    void aLoadThatWasRefusedOnceGoesBeforeNewLoads() {
         Sent load = node.send(withTimeout(request(LOAD_TABLE, "refused"), 400));
-        for (int refusals = 0; refusals < 3; refusals++) {
-            node.pass(200);
-            node.pass(1000L * load.retryAfter());
-            load = node.resend(load);
-        }
+        node.pass(200);
+        node.pass(1000L * load.retryAfter());
         node.send(LOAD_TABLE, "new");
+        node.resend(load);
+        node.pass(50);
 
         assertThat(node.startedOnceFree()).containsExactly("refused", "new");
     }

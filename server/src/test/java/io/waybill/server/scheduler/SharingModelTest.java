@@ -61,7 +61,7 @@ class SharingModelTest {
      * cold for some seconds. Iceberg's client resends a request five times.
      */
     @Test
-    void hardlyAnybodyGivesUpOnANodeThatIsATenthShortAndMostLoadsAreNeverRefused() {
+    void nobodyGivesUpOnANodeThatIsATenthShortAndMostLoadsAreNeverRefused() {
         Group readersCommits = new Group("readers' commits", LOAD_TABLE, LOAD_TABLE, COMMIT_TABLE);
         readersCommits.team = loads.team;
         loads.clients = 20;
@@ -80,7 +80,7 @@ class SharingModelTest {
         IntStream.range(50, 100).forEach(tenth -> node.pause(tenth * (SECOND / 10), 50 * MILLI));
         node.run(81 * SECOND);
 
-        assertThat(groups).allMatch(group -> group.gaveUp() < group.jobs.size() / 100);
+        assertThat(groups).extracting(Group::gaveUp).containsOnly(0L);
         assertThat(loads.refusals).isLessThan(loads.jobs.size() / 2);
     }
 
