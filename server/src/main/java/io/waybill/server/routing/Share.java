@@ -47,8 +47,8 @@ final class Share {
     /** A node that gets less of its cores than this is not busy but starved. */
     private static final double STARVED = 0.3;
 
-    /** For so many ticks after a node was full, its runs may be late from that. */
-    private static final int AFTERMATH = 15;
+    /** For so long after a node was full, its runs may be late from that. It is a time, so that a pause uses it up. */
+    private static final Duration AFTERMATH = Duration.ofMillis(1500);
 
     /** Nodes that have served for less are equally cold. They lag in turn, and moving tables would keep them cold. */
     private static final int COLD_SECONDS = 15;
@@ -62,7 +62,8 @@ final class Share {
     private double strikes;
     private long servedTicks;
     private long ticksSinceCut = Long.MAX_VALUE / 2;
-    private long ticksSinceFull = AFTERMATH;
+    private long fullAt;
+    private boolean isBusy;
     private boolean grewSinceCut = true;
     private int rest;
     private int restLeft;
@@ -75,6 +76,7 @@ final class Share {
     Load tick(long nanos, boolean serves, Meter.Reading cpu, Collection<Load> others) {
         canary.tick(nanos);
         ticksSinceCut++;
+        judgeCores(nanos, cpu);
         List<Load> measured = others.stream()
                 .filter(other -> other.seconds() > 0 && other.delayNanos() > 0)
                 .toList();
@@ -90,7 +92,7 @@ final class Share {
         } else if (servedTicks == 0) {
             earned = others.isEmpty() ? earned : FIRST_WEIGHT;
         } else {
-            boolean excused = isBusy(cpu) || isNeeded(others);
+            boolean excused = isBusy || isNeeded(others);
             List<Load> gauged =
                     measured.stream().filter(other -> other.fullness() > 0).toList();
             Load own = load(cpu);
@@ -113,21 +115,19 @@ final class Share {
         return (int) earned;
     }
 
-    /** Whether it may be late for how much work it does, as with a heavy table, after another's death, or on a weak machine. */
-    private boolean isBusy(Meter.Reading cpu) {
+    /** A node is busy if it may be late for how much work it does: with a heavy table, after another's death, or on a weak machine. */
+    private void judgeCores(long nanos, Meter.Reading cpu) {
         // A run waits for a core about five times, and only the first wait can be told from the others.
         boolean waitsForCores = 5 * canary.waitForCoreNanos() >= canary.delayNanos();
         boolean isFull = (waitsForCores || cpu.load() >= Portion.FULL) && cpu.used() >= STARVED * cpu.available();
-        ticksSinceFull = isFull ? 0 : ticksSinceFull + 1;
-        return ticksSinceFull <= AFTERMATH;
+        fullAt = isFull ? nanos : fullAt;
+        isBusy = isFull || (isBusy && nanos - fullAt <= AFTERMATH.toNanos());
     }
 
     /** A busy node whose work waits has nothing to spare, whatever its cores show. */
     private double fullness(Meter.Reading cpu) {
         boolean waits = canary.waitForCoreNanos() >= LATE_MARGIN.toNanos() || strikes >= FREE_STRIKES;
-        return waits && ticksSinceFull <= AFTERMATH
-                ? 1
-                : Math.min(Load.ALMOST_SHORT, Math.max(cpu.load(), cpu.used() / cpu.available()));
+        return waits && isBusy ? 1 : Math.min(Load.ALMOST_SHORT, Math.max(cpu.load(), cpu.used() / cpu.available()));
     }
 
     /**

@@ -114,6 +114,20 @@ class ShareTest {
     }
 
     @Test
+    void aNodeThatWasBusyWhenItFrozeGivesUpItsTablesAllTheSame() {
+        forEachSeed((cluster, node) -> {
+            cluster.work = 20;
+            cluster.run(5);
+            node.pausedAt = _ -> true;
+            cluster.run(10);
+            heal(node);
+            cluster.run(0.5);
+
+            assertThat(node.lowest).isZero();
+        });
+    }
+
+    @Test
     void aNodeThatIsSlowOnlyUnderLoadTriesAgainAboutOnceAMinute() {
         forEachSeed((cluster, node) -> {
             Trouble.SHORT_OF_CPU.afflict(node);
