@@ -137,7 +137,7 @@ public final class ClusterApi {
             return Reply.error(Problem.BAD_REQUEST, "min-weight is a whole number from 0 to " + Ownership.FULL_WEIGHT);
         }
         String problem = health().problem();
-        int weight = liveness.weight(self);
+        int weight = liveness.earnedWeight();
         if (problem == null && weight < leastWeight) {
             problem = "This node is slow or has just come back, and its weight is " + weight;
         }
