@@ -4,6 +4,7 @@ import com.alipay.sofa.jraft.Iterator;
 import com.alipay.sofa.jraft.entity.LogId;
 import io.waybill.ledger.Verdict;
 import io.waybill.ledger.raft.engine.ApplyLag;
+import io.waybill.ledger.raft.engine.LogCursor;
 import io.waybill.ledger.store.Entry;
 import io.waybill.ledger.store.Store;
 import java.nio.ByteBuffer;
@@ -16,6 +17,13 @@ import org.jspecify.annotations.Nullable;
 public final class Applier {
     private static final int WRITE_BYTES = 4 << 20;
     private static final int WRITE_ENTRIES = 10_000;
+
+    /**
+     * A restart goes through the log from its checkpoint, which can be gigabytes that the store holds already. Only their size
+     * matters, for the next checkpoint's time, and a sample tells that.
+     */
+    private static final int SAMPLE_EVERY = 64;
+
     private static final ByteBuffer TIME_ONLY = ByteBuffer.allocate(0);
 
     private final Store store;
@@ -84,9 +92,9 @@ public final class Applier {
             last = new LogId(log.getIndex(), log.getTerm());
             sequencedHere |= log.done() != null;
             if (last.getIndex() <= heldAtStart) {
-                // A restart reads the log from its checkpoint. Nobody waits for these, so they are not even unpacked.
                 entries.add(new Entry(last.getIndex(), 0, TIME_ONLY));
-                bytes += log.getData().remaining();
+                long next = Math.min(last.getIndex() + SAMPLE_EVERY, heldAtStart);
+                bytes += log.getData().remaining() * (1 + LogCursor.skipTowards(log, next));
                 return;
             }
             Round round = Round.unpack(log.getData());
