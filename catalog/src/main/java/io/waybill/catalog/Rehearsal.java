@@ -21,11 +21,11 @@ import org.apache.iceberg.inmemory.InMemoryFileIO;
 import org.apache.iceberg.io.OutputFile;
 
 /**
- * Has the JVM load and compile the commit path before a hot table comes to this node. Many tables come a few at a time, and so
- * warm it themselves, but one table comes whole, and cold code cannot keep up with it. So a node that has served few commits
- * makes up the rest on a catalog in memory, which shares nothing with the real one. See journal/rehearsal.md.
+ * Has the JVM load and compile the commit path before work comes all at once, as a hot table does, or the backlog after a
+ * restart. Cold code cannot keep up with either. So a node that has served few commits makes up the rest on a catalog in
+ * memory, which shares nothing with the real one. See journal/rehearsal.md.
  */
-final class Rehearsal {
+public final class Rehearsal {
     /** By then the quick compiler has had all that each commit runs. */
     static final int COMMITS = 1000;
 
@@ -44,7 +44,7 @@ final class Rehearsal {
     private final Platform platform;
     private final AtomicInteger commitsLeft = new AtomicInteger(COMMITS);
 
-    Rehearsal(Platform platform) {
+    public Rehearsal(Platform platform) {
         this.platform = platform;
     }
 
@@ -56,7 +56,7 @@ final class Rehearsal {
     }
 
     /** Returns how many commits it made up. */
-    int run(Supplier<Ledger> scratch) {
+    public int run(Supplier<Ledger> scratch) {
         if (commitsLeft.get() <= 0) {
             return 0;
         }

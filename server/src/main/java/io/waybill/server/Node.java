@@ -12,6 +12,7 @@ import io.waybill.catalog.Catalog;
 import io.waybill.catalog.ClusterFormat;
 import io.waybill.catalog.MemberZones;
 import io.waybill.catalog.Platform;
+import io.waybill.catalog.Rehearsal;
 import io.waybill.catalog.Reply;
 import io.waybill.catalog.Request;
 import io.waybill.catalog.events.Events;
@@ -27,6 +28,7 @@ import io.waybill.ledger.raft.Member;
 import io.waybill.ledger.raft.RaftConfig;
 import io.waybill.ledger.raft.RaftLedger;
 import io.waybill.ledger.raft.archive.RestoreRequest;
+import io.waybill.ledger.raft.guard.DataDirectory;
 import io.waybill.protocol.WarehouseId;
 import io.waybill.server.api.ClusterApi;
 import io.waybill.server.api.HealthApi;
@@ -263,6 +265,9 @@ public final class Node implements AutoCloseable {
     public static Node start(NodeConfig config, Seams seams) {
         try {
             Standby.requireNoneUnpromotedIn(config.dataDirectory());
+            if (DataDirectory.wasUsed(config.dataDirectory())) {
+                Thread.ofPlatform().daemon().name("rehearsal").start(Node::rehearse);
+            }
             Node node = new Node(config, seams);
             node.listen();
             return node;
@@ -409,6 +414,12 @@ public final class Node implements AutoCloseable {
         inEachWarehouse(liveness::isFirstOrNextOwner, this::standBy).forEach(this::repeatFromTheStart);
         repeatFromTheStart(healthGauges::refresh);
         LOG.info("Node {} listens on {}", config.id(), security.uriOf(config.self()));
+    }
+
+    /** Most cores are idle until a restarted node has opened its ledger and applied its log. */
+    private static void rehearse() {
+        int commits = new Rehearsal(Platform.system()).run(() -> new MemoryLedger(System::currentTimeMillis));
+        LOG.info("Rehearsed {} commits, since a backlog may wait for this node", commits);
     }
 
     private void standBy(Catalog catalog, Predicate<TableIdentifier> isNextOwner) {

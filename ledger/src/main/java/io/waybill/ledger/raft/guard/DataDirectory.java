@@ -32,6 +32,8 @@ public final class DataDirectory implements AutoCloseable {
     /** The cluster of a node that has not found one yet. */
     public static final long NONE = Frame.NO_CLUSTER;
 
+    private static final String IDENTITY = "identity";
+
     private static final String FORMAT = "2";
 
     private final Path root;
@@ -184,8 +186,13 @@ public final class DataDirectory implements AutoCloseable {
         return new UncheckedIOException("Cannot use the data directory " + root + ": " + cause, cause);
     }
 
+    /** Whether a node has run on this directory, or been restored into it. */
+    public static boolean wasUsed(Path root) {
+        return Files.exists(root.resolve(IDENTITY));
+    }
+
     private Path identity() {
-        return root.resolve("identity");
+        return root.resolve(IDENTITY);
     }
 
     private Path anchor() {
