@@ -67,7 +67,7 @@ class ConnectionLimiterTest {
         HttpConnection connection =
                 Reflection.newProxy(HttpConnection.class, (self, method, arguments) -> switch (method.getName()) {
                     case "hashCode" -> -number;
-                    case "equals" -> self == arguments[0];
+                    case "equals" -> self.hashCode() == arguments[0].hashCode();
                     case "shutdown" -> {
                         askedToClose.add(number);
                         yield null;
