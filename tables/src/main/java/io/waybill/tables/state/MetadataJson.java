@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.base.CharMatcher;
 import com.google.common.collect.Iterables;
 import io.waybill.protocol.Placeholders;
 import io.waybill.tables.gzip.Segment;
@@ -25,8 +24,6 @@ public final class MetadataJson {
     private static final long BYTES_PER_REF = 55;
     private static final long SMALL_FILE_BYTES = 32 << 10;
     private static final long COPIES_OF_TEXT = 5;
-    private static final CharMatcher NEEDS_ESCAPE =
-            CharMatcher.inRange('\0', '\u001f').or(CharMatcher.anyOf("\"\\")).precomputed();
     private static final Segment CLOSE = Segment.plain("}");
     private static final Segment END = Segment.plain("]}");
     private static final Segment LOGGED_MARKER =
@@ -164,12 +161,22 @@ public final class MetadataJson {
     }
 
     public static String quote(String text) {
-        if (NEEDS_ESCAPE.matchesNoneOf(text)) {
+        if (!needsEscapes(text)) {
             return '"' + text + '"';
         }
         StringBuilder quoted = new StringBuilder(text.length() + 2).append('"');
         JsonStringEncoder.getInstance().quoteAsString(text, quoted);
         return quoted.append('"').toString();
+    }
+
+    private static boolean needsEscapes(String text) {
+        for (int i = 0; i < text.length(); i++) {
+            char c = text.charAt(i);
+            if (c < ' ' || c == '"' || c == '\\') {
+                return true;
+            }
+        }
+        return false;
     }
 
     private static List<Segment> renderStandard(

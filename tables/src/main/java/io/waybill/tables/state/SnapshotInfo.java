@@ -1,5 +1,6 @@
 package io.waybill.tables.state;
 
+import static io.waybill.tables.state.MetadataJson.quote;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonParser;
@@ -185,25 +186,32 @@ public record SnapshotInfo(
         return value == null ? null : Longs.tryParse(value);
     }
 
+    /** The bytes that Iceberg's generator would write, without the buffers that it makes anew on each request's thread. */
     byte[] json() {
-        return JsonUtil.generate(
-                        out -> {
-                            out.writeStartObject();
-                            JsonUtil.writeLongFieldIf(sequenceNumber > 0, "sequence-number", sequenceNumber, out);
-                            out.writeNumberField("snapshot-id", id);
-                            JsonUtil.writeLongFieldIfPresent("parent-snapshot-id", parentId, out);
-                            out.writeNumberField("timestamp-ms", timestampMillis);
-                            if (!summary.isEmpty()) {
-                                JsonUtil.writeStringMap("summary", summary, out);
-                            }
-                            out.writeStringField("manifest-list", manifestList);
-                            JsonUtil.writeIntegerFieldIf(schemaId != null, "schema-id", schemaId, out);
-                            JsonUtil.writeLongFieldIfPresent("first-row-id", firstRowId, out);
-                            JsonUtil.writeLongFieldIfPresent("added-rows", addedRows, out);
-                            JsonUtil.writeStringFieldIfPresent("key-id", keyId, out);
-                            out.writeEndObject();
-                        },
-                        false)
-                .getBytes(UTF_8);
+        StringBuilder out = new StringBuilder(1024).append('{');
+        if (sequenceNumber > 0) {
+            out.append("\"sequence-number\":").append(sequenceNumber).append(',');
+        }
+        out.append("\"snapshot-id\":").append(id);
+        appendIfPresent("parent-snapshot-id", parentId, out);
+        out.append(",\"timestamp-ms\":").append(timestampMillis);
+        if (!summary.isEmpty()) {
+            out.append(",\"summary\":{");
+            summary.forEach((name, value) ->
+                    out.append(quote(name)).append(':').append(quote(value)).append(','));
+            out.setCharAt(out.length() - 1, '}');
+        }
+        out.append(",\"manifest-list\":").append(quote(manifestList));
+        appendIfPresent("schema-id", schemaId, out);
+        appendIfPresent("first-row-id", firstRowId, out);
+        appendIfPresent("added-rows", addedRows, out);
+        appendIfPresent("key-id", keyId == null ? null : quote(keyId), out);
+        return out.append('}').toString().getBytes(UTF_8);
+    }
+
+    private static void appendIfPresent(String name, @Nullable Object json, StringBuilder out) {
+        if (json != null) {
+            out.append(",\"").append(name).append("\":").append(json);
+        }
     }
 }
