@@ -8,3 +8,4 @@
 - **Cost:** one footer read for each new file, and four bytes of the driver's heap for each old file and column. One file with wrong statistics fails the table's visit, and holds back the files of its commit until upkeep compacts them.
 - **Limits:** bounds are shared by a round's files of one partition, so a wrong value inside another file's range passes. With deletes, only a gain is noticed. A column is not compared if one of the files states nothing of it, as Avro never does.
 - **Tests:** `AuditTest`, and `CompactionJobTest.theJobLeavesAnEncryptedFileAndCommitsNoCopyThatItsWritersContradict`.
+- **A planted fault:** in a build with the vectorized reader turned on again, the tester's script for milliseconds ended with that table `failed` and its rows unchanged, in one run of one.

@@ -227,7 +227,10 @@ class LastFileTest extends OnOneTable {
         String taken = catalog.load(NAME.name()).metadataFileLocation();
         String left = unregisterTheTable();
         overwriteAcceptingLoss(NAME.name(), taken);
-        append(1);
+        catalog.table(NAME.name(), "writer")
+                .newAppend()
+                .appendFile(Lake.file(table))
+                .commit();
 
         call(Operation.DROP_TABLE, "");
 
@@ -245,6 +248,21 @@ class LastFileTest extends OnOneTable {
         assertThat(catalog.send(leave, "moved", "").status()).isLessThan(300);
 
         assertThat(newestInFolder().snapshot(appended)).isNotNull();
+    }
+
+    @Test
+    void andOneOfAnotherCatalogThatTiesWithItsFirstCommit() {
+        TableMetadata taken = ofAnotherCatalog();
+        registerFromAnotherCatalog(taken, "moved");
+        catalog.table("moved", "writer")
+                .newAppend()
+                .appendFile(catalog.newFile(0))
+                .commit();
+        writeInAnotherCatalog(taken, "00003-left-with.metadata.json", 0);
+
+        catalog.send(Operation.DROP_TABLE, "moved", "");
+
+        assertThat(catalog.newestMetadataFile()).contains("/other/t/metadata/00004-");
     }
 
     @ParameterizedTest

@@ -38,6 +38,7 @@ import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.catalog.TableIdentifierParser;
 import org.apache.iceberg.exceptions.NoSuchTableException;
@@ -697,6 +698,24 @@ class MirrorsTest {
         source.files.clear();
 
         assertThat(check()).isEqualTo("closed");
+    }
+
+    @Test
+    void norDoTheyKeepTheHighestNumberOnceTheTableLeaves() {
+        String earlier = source.files.get(ORIGINAL);
+        long kept = original.currentSnapshot().snapshotId();
+        appendInSource();
+        catalog.files.add(source.files.put(ORIGINAL, earlier));
+        catalog.advance(Duration.ofDays(101));
+        cutOver(STOPPED);
+        catalog.owner = catalog.newNodeThatLists(catalog.ledger, _ -> 0);
+
+        assertThat(catalog.send(Operation.DROP_TABLE, "t", "").status()).isEqualTo(204);
+
+        assertThat(TableMetadataParser.read(catalog.io, catalog.newestMetadataFile())
+                        .currentSnapshot()
+                        .snapshotId())
+                .isEqualTo(kept);
     }
 
     @Test
