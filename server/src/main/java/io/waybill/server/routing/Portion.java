@@ -52,7 +52,9 @@ final class Portion {
         if (ticksInExcess > PATIENCE) {
             double usual = others.stream().mapToInt(Load::millicores).average().orElseThrow();
             double least = LEAST * Math.min(1, own.millicores() / Math.max(1, usual));
-            part = Math.max(part - PACE * excess, Math.min(part, least));
+            // Beside idle nodes the cause is often a burst on one hot table, which should end before the table has
+            // moved.
+            part = Math.max(part - PACE * Math.min(excess, 1 - FULL), Math.min(part, least));
             restLeft = REST;
         } else if (restLeft > 0) {
             restLeft--;
