@@ -45,13 +45,18 @@ public final class Borrower {
 
     /** Returns once the tables' requests come here, as they then will for at least this long. */
     public void borrow(List<TableIdentifier> tables, Duration time) {
+        borrow(tables, time, NOBODY);
+    }
+
+    /** The same for a transaction. Its tables' owners see only its loads, and learn from this whose those were. */
+    public void borrow(List<TableIdentifier> tables, Duration time, Caller caller) {
         boolean anyNew = !tables.stream().allMatch(this::holds);
         List<TableIdentifier> due =
                 tables.stream().filter(table -> !borrowed.outlasts(table, time)).toList();
         // For twice the time, so that most transactions on a busy table need not ask.
         if (!due.isEmpty()) {
             Effort.waiting(() -> {
-                new Parallel(platform).forEach(due, table -> ask(table, time.multipliedBy(2)));
+                new Parallel(platform).forEach(due, table -> ask(table, time.multipliedBy(2), caller));
                 return due;
             });
         }
@@ -77,13 +82,13 @@ public final class Borrower {
     }
 
     /** A message that is lost costs only conflicts, so the reply is ignored. */
-    private void ask(TableIdentifier table, Duration length) {
+    private void ask(TableIdentifier table, Duration length, Caller caller) {
         long end = platform.nanoTime() + length.toNanos();
         byte[] body = new Packer().number(length.toNanos()).pack();
         asking.add(table);
         try {
             var _ = toOwner.apply(
-                    new Request(Operation.BORROW, table.namespace(), table.name(), Map.of(), body, NOBODY));
+                    new Request(Operation.BORROW, table.namespace(), table.name(), Map.of(), body, caller));
         } finally {
             asking.remove(table);
         }

@@ -169,7 +169,7 @@ public final class Pipeline {
         Builds builds = new Builds(locks, platform);
         Decision decision = untilDecided(() -> {
             if (borrows) {
-                borrower.borrow(names, TIME_FOR_TRANSACTION);
+                borrower.borrow(names, TIME_FOR_TRANSACTION, commit.caller());
             }
             stages.end(Stage.QUEUE);
             Attempt attempt = new Attempt(

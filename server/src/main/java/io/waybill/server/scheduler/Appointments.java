@@ -2,30 +2,32 @@ package io.waybill.server.scheduler;
 
 import static io.waybill.server.scheduler.Time.SECOND;
 
-import java.util.HashMap;
-import java.util.Map;
+import com.google.common.collect.LinkedListMultimap;
+import com.google.common.collect.ListMultimap;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /** The requests that are expected back, so that they are not left to luck again. One that comes early is not known. */
 final class Appointments {
     /** Clients add a pause of their own, and may have to wait for a connection. */
     private static final int SECONDS_LATE = 3;
 
+    /** How far a client's clock may run ahead while it waits. */
+    private static final long DRIFT = 10 * Time.MILLI;
+
     private static final int MOST_PER_SECOND = 10_000;
 
-    /** @param next another request of the same identity, as a client's loads of one table are */
-    private record Expected(long refusedAt, @Nullable Expected next) {}
+    private record Expected(long refusedAt, long dueAt) {}
 
-    private final NavigableMap<Long, Map<Integer, Expected>> bySecond = new TreeMap<>();
+    /** A client's loads of one table all have one identity. */
+    private final NavigableMap<Long, ListMultimap<Integer, Expected>> bySecond = new TreeMap<>();
 
     void add(Ticket refused, long now, int secondsAway) {
-        Map<Integer, Expected> due = bySecond.computeIfAbsent(now / SECOND + secondsAway, _ -> new HashMap<>());
+        long dueAt = now + secondsAway * SECOND;
+        var due = bySecond.computeIfAbsent(dueAt / SECOND, _ -> LinkedListMultimap.create());
         if (due.size() < MOST_PER_SECOND) {
-            due.compute(
-                    refused.identity(),
-                    (_, others) -> new Expected(refused.refusedAt == 0 ? now : refused.refusedAt, others));
+            due.put(refused.identity(), new Expected(refused.refusedAt == 0 ? now : refused.refusedAt, dueAt));
         }
     }
 
@@ -36,11 +38,12 @@ final class Appointments {
         }
         bySecond.headMap(now / SECOND - SECONDS_LATE).clear();
         Integer identity = ticket.identity();
-        for (Map<Integer, Expected> due : bySecond.headMap(now / SECOND, true).values()) {
-            Expected expected = due.get(identity);
-            if (expected != null) {
-                due.computeIfPresent(identity, (_, _) -> expected.next);
-                ticket.refusedAt = expected.refusedAt;
+        for (var due : bySecond.headMap(now / SECOND, true).values()) {
+            List<Expected> alike = due.get(identity);
+            // Not a moment early, or a busy client's next load of the table would take the place of the one that was
+            // refused.
+            if (!alike.isEmpty() && alike.getFirst().dueAt <= now + DRIFT) {
+                ticket.refusedAt = alike.removeFirst().refusedAt;
                 return;
             }
         }

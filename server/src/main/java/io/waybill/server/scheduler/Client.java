@@ -36,6 +36,7 @@ final class Client {
     private int nextPass;
     private long timeout;
     private long hungUpAt;
+    private boolean transacts;
 
     /** The kind of a read that begins an operation. */
     Kind read(long now) {
@@ -52,7 +53,7 @@ final class Client {
     }
 
     /**
-     * Whether a standard commit ends an operation, as it does if its writer has loaded tables, however long ago. It has then
+     * Whether a commit ends an operation, as it does if its writer has loaded tables, however long ago. It has then
      * written files too, and each moment makes a conflict likelier.
      */
     boolean hasPrepared() {
@@ -61,7 +62,7 @@ final class Client {
         return hasLoaded;
     }
 
-    /** @param isFirst of its operation */
+    /** @param isFirst whether it may be the first of its operation */
     void loaded(boolean isFirst) {
         credit = isFirst ? Math.max(credit - 1, -MOST_DEBT) : credit;
         loads = Math.min(loads + 1, MOST_CREDIT);
@@ -69,6 +70,15 @@ final class Client {
 
     void changed() {
         credit = Math.min(credit + CREDIT_PER_CHANGE, MOST_CREDIT);
+    }
+
+    /** Whether it has sent a transaction, so that any load of its may be for a further table of one. */
+    boolean transacts() {
+        return transacts;
+    }
+
+    void noteTransaction() {
+        transacts = true;
     }
 
     /** Has its next request about a table count as part of an operation that has begun. */

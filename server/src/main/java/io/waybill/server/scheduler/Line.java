@@ -34,26 +34,34 @@ final class Line {
         }
     }
 
-    private static final int RETURNED = 1;
-    private static final Place BEFORE_FIRST_TRIES = new Place(RETURNED + 1, Long.MIN_VALUE, 0);
+    // The ranks, in their order.
+    private static final int AWAITED = 0;
+    private static final int BEGUN = 1;
+    private static final int RETURNED = 2;
+    private static final int IN_TRANSACTION = 3;
+    private static final int FIRST_TRY = 4;
+
+    private static final Place BEFORE_FIRST_TRIES = new Place(IN_TRANSACTION, Long.MIN_VALUE, 0);
 
     private final NavigableMap<Place, Ticket> tickets = new TreeMap<>();
     private long arrivals;
     private long standsUntil;
 
-    /** What others wait for goes first, then what has begun, then what has returned, and then the clients that have read least. */
+    /** Among first tries, the clients that have read least go first. */
     void add(Ticket ticket, long now) {
         long number = ++arrivals;
         ticket.line = this;
         if (ticket.isAwaited) {
-            ticket.place = new Place(-1, 0, number);
+            ticket.place = new Place(AWAITED, 0, number);
         } else if (ticket.kind == Kind.BEGUN) {
-            ticket.place = new Place(0, 0, number);
+            ticket.place = new Place(BEGUN, 0, number);
         } else if (ticket.refusedAt != 0) {
             ticket.place = new Place(RETURNED, 0, number);
+        } else if (ticket.mayContinueTransaction) {
+            ticket.place = new Place(IN_TRANSACTION, 0, number);
         } else {
             int reads = ticket.kind == Kind.READING ? ticket.client.recentReads() : 0;
-            ticket.place = new Place(RETURNED + 1 + reads, stands(now) ? -number : number, number);
+            ticket.place = new Place(FIRST_TRY + reads, stands(now) ? -number : number, number);
         }
         tickets.put(ticket.place, ticket);
     }
@@ -110,7 +118,8 @@ final class Line {
         for (var lastFirst = tickets.reversed().values().iterator(); lastFirst.hasNext(); ) {
             Ticket ticket = lastFirst.next();
             long waited = ticket.waited(now);
-            boolean isEarly = refused < mostEarly && stands(now) && ticket.isFirstTry() && waited >= BRIEF_WAIT;
+            boolean isEarly =
+                    refused < mostEarly && stands(now) && ticket.place.rank >= FIRST_TRY && waited >= BRIEF_WAIT;
             boolean isSpent = isEarly || ticket.hasWaitedInFull(now);
             if (isSpent) {
                 standsUntil = now + STANDS_AFTER_REFUSAL;

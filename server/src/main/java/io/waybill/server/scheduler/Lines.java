@@ -133,10 +133,23 @@ final class Lines {
         if (ticket.isChange) {
             sendings.add(ticket.sendingId);
         }
-        ticket.client = clients.computeIfAbsent(ticket.clientId, _ -> new Client());
+        ticket.client = client(ticket.clientId);
         ticket.kind = kindOf(ticket, now);
+        ticket.mayContinueTransaction = ticket.kind == Kind.NEW
+                && !ticket.isChange
+                && ticket.client.transacts()
+                && !ticket.account.demand.isSwamped(now);
         ticket.account.demand.arrive(ticket, now);
         enqueue(ticket, now);
+    }
+
+    /** Only its owner schedules a change, but it shows here too that its client's loads are a writer's. */
+    void forwardsChange(int clientId) {
+        client(clientId).changed();
+    }
+
+    private Client client(int id) {
+        return clients.computeIfAbsent(id, _ -> new Client());
     }
 
     /** Starts what there is room for. */
@@ -326,12 +339,18 @@ final class Lines {
     }
 
     private Kind kindOf(Ticket ticket, long now) {
-        boolean hasPass = ticket.client.takePass(ticket.tableId, now);
-        if (hasPass || ticket.request.relayed() || (ticket.isStandardCommit() && ticket.client.hasPrepared())) {
+        if (ticket.request.operation() == Operation.BORROW) {
+            ticket.client.noteTransaction();
+            return Kind.BEGUN;
+        }
+        boolean hasPrepared = ticket.isCommit() && ticket.client.hasPrepared();
+        if (ticket.client.takePass(ticket.tableId, now) || hasPrepared || ticket.request.relayed()) {
             return Kind.BEGUN;
         }
         appointments.keep(ticket, now);
-        return ticket.isChange ? Kind.NEW : ticket.client.read(now);
+        Kind kind = ticket.isChange ? Kind.NEW : ticket.client.read(now);
+        // Whether an operation begins is for the node that does its work to say. Otherwise each would refuse it once.
+        return kind == Kind.NEW && ticket.peer != null ? Kind.BEGUN : kind;
     }
 
     private void enqueue(Ticket ticket, long now) {
@@ -449,7 +468,7 @@ final class Lines {
         if (ticket.isChange) {
             ticket.client.changed();
         } else {
-            ticket.client.loaded(ticket.kind != Kind.BEGUN);
+            ticket.client.loaded(ticket.kind != Kind.BEGUN || ticket.peer != null);
         }
     }
 

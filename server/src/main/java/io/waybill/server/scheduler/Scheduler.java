@@ -75,6 +75,10 @@ public final class Scheduler {
      */
     public CompletableFuture<Reply> forward(
             Request request, String owner, Function<Request, CompletableFuture<Reply>> send) {
+        if (request.operation().mutates() && !request.relayed()) {
+            int client = Ticket.clientOf(request);
+            serial.run(() -> lines.forwardsChange(client));
+        }
         if (request.operation().mutates() || request.operation() == Operation.BORROW || request.relayed()) {
             return send.apply(request);
         }

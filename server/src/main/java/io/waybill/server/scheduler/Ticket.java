@@ -1,7 +1,6 @@
 package io.waybill.server.scheduler;
 
 import io.waybill.catalog.Deadline;
-import io.waybill.catalog.Operation;
 import io.waybill.catalog.Reply;
 import io.waybill.catalog.Request;
 import io.waybill.protocol.WarehouseId;
@@ -67,6 +66,9 @@ final class Ticket {
     /** The first tries a second of its sort when it arrived. */
     double offered;
 
+    /** A transaction loads its tables one after another, at their owners, and would be sent away by each. */
+    boolean mayContinueTransaction;
+
     boolean isReplay;
     /** Whether requests in service may be waiting for it. That is found out when it meets a closed gate. */
     boolean isAwaited;
@@ -96,8 +98,11 @@ final class Ticket {
                         : key.strip().toLowerCase(Locale.ROOT).hashCode();
     }
 
-    boolean isStandardCommit() {
-        return request.operation() == Operation.COMMIT_TABLE || request.operation() == Operation.COMMIT_TRANSACTION;
+    boolean isCommit() {
+        return switch (request.operation()) {
+            case COMMIT_TABLE, APPEND, COMMIT_TRANSACTION, APPEND_TRANSACTION -> true;
+            default -> false;
+        };
     }
 
     /** Whether nothing has been done for its operation, nor promised to it. */
@@ -125,7 +130,7 @@ final class Ticket {
 
     boolean isNearItsDeadline(long now) {
         long timeout = deadline.isStated() ? deadline.timeoutNanos() : client.timeout(now);
-        return age(now) >= timeout / (isFirstTry() ? 4 : 2);
+        return age(now) >= timeout / (isFirstTry() && !mayContinueTransaction ? 4 : 2);
     }
 
     boolean hasWaitedInFull(long now) {
@@ -133,7 +138,7 @@ final class Ticket {
     }
 
     /** An identity is a UUID, to which our client adds its thread, or else an address, whose port a timeout changes. */
-    private static int clientOf(Request request) {
+    static int clientOf(Request request) {
         String identity = request.caller().client();
         int port = identity.lastIndexOf(':');
         int hash = request.caller().principal().id().hashCode();

@@ -29,6 +29,9 @@ class BacklogModelTest {
         assertThat(List.of(mix.appends, mix.stock, mix.readersCommits, mix.loads))
                 .extracting(Group::gaveUp)
                 .containsOnly(0L);
+        // An impatient transaction cannot wait behind a wave of returns, and two times away are too long for it.
+        assertThat(mix.transactions.gaveUp())
+                .isLessThanOrEqualTo(timeoutMillis < 1000 ? mix.transactions.jobs.size() / 50 : 0);
         assertThat(mix.loads.refusals).isLessThan(mix.loads.jobs.size() / 100);
         assertThat(mix.appends.p99(90, 95)).isLessThanOrEqualTo(mix.appends.p99(4, 10) * 3 / 2);
     }
@@ -46,10 +49,13 @@ class BacklogModelTest {
 
         assertThat(IntStream.range(12, 20).mapToDouble(window -> mix.landed(5 * window)))
                 .allMatch(share -> share >= 0.9);
-        for (Group group : List.of(mix.appends, mix.stock, mix.readersCommits, mix.loads)) {
-            assertThat(group.gaveUp()).as(group.name).isZero();
-            assertThat(group.refusals).as(group.name).isLessThan(group.jobs.size() / 2);
-        }
+        assertThat(List.of(mix.appends, mix.stock, mix.readersCommits, mix.loads))
+                .extracting(Group::gaveUp)
+                .containsOnly(0L);
+        assertThat(mix.transactions.gaveUp()).isLessThan(mix.transactions.jobs.size() / 50);
+        assertThat(mix.all.stream().mapToInt(group -> group.refusals).sum())
+                .isLessThan(
+                        mix.all.stream().mapToInt(group -> group.jobs.size()).sum() / 4);
     }
 
     @Test

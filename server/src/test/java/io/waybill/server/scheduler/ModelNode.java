@@ -183,6 +183,16 @@ final class ModelNode extends Clock implements Machine, Backend {
         }
     }
 
+    /** As if each of its clients had sent a transaction before, for which another node borrowed a table. */
+    void lendTo(Group group) {
+        groups.put(group.name, group);
+        for (int client = 0; client < group.clients; client++) {
+            Caller caller = new Caller(group.principal, group.team + client, null, new UUID(0, 0), null);
+            var _ = scheduler.serve(
+                    new Request(Operation.BORROW, Namespace.of(group.name), "t", Map.of(), new byte[0], caller));
+        }
+    }
+
     void pause(long atNanos, long nanos) {
         at(atNanos, () -> spend(nanos, () -> {}));
     }

@@ -49,6 +49,7 @@ final class PeakMix {
         readersCommits.team = loads.team;
         loads.clients = 30;
         readersCommits.clients = 30;
+        node.lendTo(transactions);
     }
 
     /** @param share of the capacity */

@@ -208,6 +208,71 @@ class SchedulerTest {
     }
 
     @Test
+    void aClientsNextLoadOfATableDoesNotTakeTheAppointmentOfOneThatWasRefused() {
+        node.pass(500);
+        Sent refused = node.send(LOAD_TABLE, "busy");
+        node.pass(2800);
+        Sent next = node.resend(refused);
+        node.pass(300);
+        Sent returned = node.resend(refused);
+        node.pass(50);
+
+        node.endsAtOnce = false;
+        var _ = node.startedOnceFree();
+        assertThat(node.inService.keySet()).first().isSameAs(returned.request());
+        assertThat(node.serves(next)).isFalse();
+    }
+
+    @Test
+    void theLoadsOfAClientThatSendsTransactionsOutlastAndPassOtherFirstTries() {
+        node.coreIsTaken = false;
+        node.send(APPEND, "single");
+        node.send(APPEND, "transacts");
+        node.send(BORROW, "transacts");
+        node.started.clear();
+        node.coreIsTaken = true;
+        node.send(APPEND, "waits in full");
+        node.pass(2050);
+
+        Sent single = node.send(LOAD_TABLE, "single");
+        node.send(LOAD_TABLE, "transacts");
+        node.pass(150);
+        node.send(APPEND, "newest");
+
+        assertThat(single.status()).isEqualTo(429);
+        assertThat(node.startedOnceFree()).containsExactly("transacts", "newest");
+    }
+
+    @Test
+    void anAppendHasBegunThoughItsClientsNextLoadHasTakenItsPass() {
+        node.coreIsTaken = false;
+        node.sendMany(2, () -> request(LOAD_TABLE, "busy"));
+        node.coreIsTaken = true;
+
+        Sent unprepared = node.send(APPEND, "new");
+        Sent prepared = node.send(APPEND, "busy");
+        node.pass(2050);
+
+        assertThat(unprepared.status()).isEqualTo(429);
+        assertThat(prepared.reply()).isNotDone();
+    }
+
+    @Test
+    void aWritersLoadIsLeftToItsOwnerByANodeThatRefusesItsOwn() {
+        List<CompletableFuture<Reply>> atOwner = new ArrayList<>();
+        var _ = forward(APPEND, atOwner);
+        node.send(APPEND, "waits in full");
+        node.pass(2050);
+
+        CompletableFuture<Reply> load = forward(LOAD_TABLE, atOwner);
+        node.pass(200);
+        var _ = node.startedOnceFree();
+
+        assertThat(load).isNotDone();
+        assertThat(atOwner).hasSize(2);
+    }
+
+    @Test
     void aHangUpThatIsHeardAfterTheRetryHasArrivedDoesNotLoseTheRetry() {
         Sent first = node.send(APPEND, "writer");
         node.pass(4100);
