@@ -33,3 +33,5 @@ Two things cost the chosen rule some of the gain:
 ## Wrong guesses
 
 We first blamed the median, which idle nodes pull down, and weighted it by tables. In a cruder model that changed little on three nodes and did harm on twelve. Shorter rests helped only at low load, and moved more tables.
+
+That rule has since been replaced: [weights follow spare cores](spare-cores.md).
