@@ -3,6 +3,7 @@ package io.waybill.server.scheduler;
 import static io.waybill.server.scheduler.Time.MILLI;
 import static io.waybill.server.scheduler.Time.SECOND;
 
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** What a node has lately seen of one client: whether its loads lead to commits, what it has begun, and its timeout. */
@@ -18,7 +19,10 @@ final class Client {
     private static final double FEW_READS = 8;
     private static final long READS_REMEMBERED = 2 * SECOND;
 
-    private static final int MOST_PASSES = 32;
+    private static final int FIRST_PASSES = 8;
+    /** All clients behind one proxy count as one, if they do not name themselves. */
+    private static final int MOST_PASSES = 1024;
+
     private static final long PASS_LASTS = 3 * SECOND;
 
     /** A client that hangs up sooner has left for another reason, such as a failover. */
@@ -26,13 +30,14 @@ final class Client {
 
     private static final long TIMEOUT_REMEMBERED = 60 * SECOND;
 
-    private record Pass(int table, long until) {}
+    /** @param isLoaded whether a load has used it, which may have been another operation's. It is then still good for a change */
+    private record Pass(int table, long until, boolean isLoaded) {}
 
     private int credit;
     private int loads;
     private double reads;
     private long readAt;
-    private @Nullable Pass @Nullable [] passes;
+    private @Nullable Pass[] passes = new Pass[FIRST_PASSES];
     private int nextPass;
     private long timeout;
     private long hungUpAt;
@@ -53,7 +58,7 @@ final class Client {
     }
 
     /**
-     * Whether a commit ends an operation, as it does if its writer has loaded tables, however long ago. It has then
+     * Whether a standard commit ends an operation, as it does if its writer has loaded tables, however long ago. It has then
      * written files too, and each moment makes a conflict likelier.
      */
     boolean hasPrepared() {
@@ -83,18 +88,24 @@ final class Client {
 
     /** Has its next request about a table count as part of an operation that has begun. */
     void grantPass(int table, long now) {
-        if (passes == null) {
-            passes = new Pass[MOST_PASSES];
+        Pass oldest = passes[nextPass];
+        if (oldest != null && now < oldest.until && passes.length < MOST_PASSES) {
+            nextPass = passes.length;
+            passes = Arrays.copyOf(passes, 2 * passes.length);
         }
-        passes[nextPass] = new Pass(table, now + PASS_LASTS);
-        nextPass = (nextPass + 1) % MOST_PASSES;
+        passes[nextPass] = new Pass(table, now + PASS_LASTS, false);
+        nextPass = (nextPass + 1) % passes.length;
     }
 
-    boolean takePass(int table, long now) {
-        for (int i = 0; passes != null && i < MOST_PASSES; i++) {
+    boolean takePass(int table, boolean isChange, long now) {
+        return (isChange && takePass(table, true, true, now)) || takePass(table, false, isChange, now);
+    }
+
+    private boolean takePass(int table, boolean isLoaded, boolean isChange, long now) {
+        for (int i = 0; i < passes.length; i++) {
             Pass pass = passes[i];
-            if (pass != null && pass.table == table && now < pass.until) {
-                passes[i] = null;
+            if (pass != null && pass.table == table && pass.isLoaded == isLoaded && now < pass.until) {
+                passes[i] = isChange ? null : new Pass(table, pass.until, true);
                 return true;
             }
         }

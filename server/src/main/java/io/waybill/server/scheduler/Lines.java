@@ -343,8 +343,8 @@ final class Lines {
             ticket.client.noteTransaction();
             return Kind.BEGUN;
         }
-        boolean hasPrepared = ticket.isCommit() && ticket.client.hasPrepared();
-        if (ticket.client.takePass(ticket.tableId, now) || hasPrepared || ticket.request.relayed()) {
+        boolean hasPrepared = ticket.isStandardCommit() && ticket.client.hasPrepared();
+        if (ticket.client.takePass(ticket.tableId, ticket.isChange, now) || hasPrepared || ticket.request.relayed()) {
             return Kind.BEGUN;
         }
         appointments.keep(ticket, now);

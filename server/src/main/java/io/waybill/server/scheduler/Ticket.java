@@ -1,6 +1,7 @@
 package io.waybill.server.scheduler;
 
 import io.waybill.catalog.Deadline;
+import io.waybill.catalog.Operation;
 import io.waybill.catalog.Reply;
 import io.waybill.catalog.Request;
 import io.waybill.protocol.WarehouseId;
@@ -98,11 +99,8 @@ final class Ticket {
                         : key.strip().toLowerCase(Locale.ROOT).hashCode();
     }
 
-    boolean isCommit() {
-        return switch (request.operation()) {
-            case COMMIT_TABLE, APPEND, COMMIT_TRANSACTION, APPEND_TRANSACTION -> true;
-            default -> false;
-        };
+    boolean isStandardCommit() {
+        return request.operation() == Operation.COMMIT_TABLE || request.operation() == Operation.COMMIT_TRANSACTION;
     }
 
     /** Whether nothing has been done for its operation, nor promised to it. */

@@ -229,6 +229,7 @@ class SchedulerTest {
         node.send(APPEND, "single");
         node.send(APPEND, "transacts");
         node.send(BORROW, "transacts");
+        node.pass(60_000);
         node.started.clear();
         node.coreIsTaken = true;
         node.send(APPEND, "waits in full");
@@ -255,6 +256,21 @@ class SchedulerTest {
 
         assertThat(unprepared.status()).isEqualTo(429);
         assertThat(prepared.reply()).isNotDone();
+    }
+
+    @Test
+    void anAppendHasBegunThoughItsClientHasLoadedManyOtherTablesSince() {
+        node.coreIsTaken = false;
+        node.sendMany(16, () -> request(APPEND, "busy"));
+        for (int table = 0; table < 60; table++) {
+            node.send(request("", "busy", LOAD_TABLE, "t" + table, null, ""));
+        }
+        node.coreIsTaken = true;
+
+        Sent append = node.send(request("", "busy", APPEND, "t0", "key", ""));
+        node.pass(2050);
+
+        assertThat(append.reply()).isNotDone();
     }
 
     @Test
