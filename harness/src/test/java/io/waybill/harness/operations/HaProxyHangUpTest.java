@@ -40,9 +40,9 @@ class HaProxyHangUpTest {
         try (HaProxy proxy = new HaProxy(PORTS.spare(0), List.of(node, node, node), dir, Map.of("PATIENCE", "1m"))) {
             try (Socket client =
                     new Socket(InetAddress.ofLiteral(Ports.HOST), proxy.uri().getPort())) {
-                String request = "%s %s HTTP/1.1\r\nHost: h\r\n%s: x\r\nContent-Length: 0\r\n\r\n";
-                client.getOutputStream()
-                        .write(request.formatted(method, PATH, header).getBytes(US_ASCII));
+                String request = "%s %s HTTP/1.1\r\nHost: h\r\n%s: x\r\nContent-Length: 0\r\n\r\n"
+                        .formatted(method, PATH, header);
+                client.getOutputStream().write(request.getBytes(US_ASCII));
                 arrived.join();
             }
 
