@@ -1,0 +1,91 @@
+# Refusing an operation once
+
+**Problem.** Under [a backlog](the-backlog.md), three nodes of 0.6.0 refused 7,000 requests a second, and each refusal cost more than a served load. Nearly half were repeats, and a third or more were of reads.
+The median transaction took 21 s, and a third of the commits of clients that mostly read gave up.
+
+**Now** a full node serves its reads, has new writers bear the shortage, and sends each away once. In the model nobody gives up in a shortage of 10 to 30%, and a node with a backlog lands 97% of its capacity where it landed 82%.
+**Bursts of twice the capacity and more still miss 90%,** and a secured node cannot reach it.
+
+## The limit
+
+On a secured node a commit of the peak's mix takes 2.3 ms, with its loads and one read. A read takes 0.14 ms, and a refusal 0.18. So a read costs its 6% whether it is served or not, and each writer that is put off costs 8%.
+
+| Offered | Reads take | One refusal of each writer that cannot start takes | Commits then land | If every writer is refused once |
+| --- | --- | --- | --- | --- |
+| 1.3 times | 8% | 3% | 95% | 87% |
+| Twice | 12% | 9% | 84% | 77% |
+| Three times | 18% | 18% | 68% | 62% |
+
+The last column is a node that serves nothing but returns, as it must to keep times away short. Only a wait at the client is free, and Iceberg's client has no way to be asked for one in advance.
+
+## The model
+
+`ModelNode.secure` has those prices, a handshake of 1 ms, an accept queue and clients' pools of connections. `PeakMix` has the peak's clients. With the old rules it showed what the real nodes had:
+about 75% of the calm pace in a shortage, as many refusals of reads as of writers, a median transaction of 19 s, and a backlog that stayed.
+
+Each cell is one seed, and has the share of the full capacity that landed in the trouble, the operations that gave up, and the refusals in thousands. Each later row leaves out one part.
+
+| | A tenth short for 30 s (73% is all) | 30% short (62%) | A survivor (67%), and its relief | Twice the capacity | The same with 500 ms timeouts |
+| --- | --- | --- | --- | --- | --- |
+| The old rules | 56%; 36; 61 | 44%; 2,053; 67 | 48%; 4,490; 76 | 61%; 21,483; 73 | **6%**; 69,541; 15 |
+| **All parts** | 67%; 0; 3 | 54%; 0; 8 | 57%; 8; 18 | 71%; 6,854; 40 | 68%; 8,255; 49 |
+| No pace | 64%; 0; 1 | **13%**; 5,250; 78 | **13%**; 9,194; 101 | **14%**; 23,794; 97 | **0%** |
+| Returns do not go first | 66%; 0; 3 | 54%; **616**; 7 | 58%; **2,615**; 13 | 65%; 10,687; 45 | 73%; 9,690; 46 |
+| They come at the node's whole pace | 63%; 0; **17** | 51%; 30; **27** | 56%; 381; 33 | 71%; 6,893; 40 | 55%; 9,955; 62 |
+| Warm reads yield like others | 67%; 0; 3 | 49%; 63; 22 | 52%; 378; 41 | 60%; 16,595; 80 | **0%** |
+| A reader's commit makes its next loads a writer's | 67%; 0; 6 | 51%; 8; 16 | 56%; 54; 34 | 64%; 25,410; 82 | 35%; 24,540; 85 |
+| Transactions are not spared | 68%; 0; 4 | 55%; **6**; 9 | 59%; **30**; 18 | 72%; 6,841; 39 | 69%; 8,179; 47 |
+
+The row without the pace overstates its gain, since the pace replaced the weights that had put begun operations first. With weights and no pace, the first three columns landed 61%, 46% and 52%.
+The last column is near a cliff: once a loop is half a second behind, every timeout costs it a handshake. With an earlier bound on the loops, the old rules landed 45% there.
+
+## What changed
+
+- **Four equal lines** replace six with weights. A return waits at the front of the line that refused it.
+- **The pace.** A free moment let a whole line of cheap loads in, and their commits then came in a wave. `Pace` spaces them by how long begun operations wait. [An earlier one](scheduler.md#what-each-part-gains) was dropped because a model with cheap refusals did better without it.
+- **Few return at a time.** Each return displaces a new request, so refusals a second are the shortage and the returns together.
+- **A return lets first tries pass for 50 ms.** Without that, new commits had twice their usual p99 for as long as a backlog drained.
+- **Reads yield only if that saves work.** A load that needs no thread and has a small reply saves none.
+- **A client is a writer or a reader** by its balance of changes and loads. Before, each commit of a reader put its next four reads among the writers.
+- **No second gate.** Two times away outlast a client's 30 s, and real nodes showed the ways to a second one. A hot table's next load took the pass or the appointment of an earlier one, and a transaction was sent away for each table.
+  Reading the code showed two more: a busy client's 32 passes lasted a moment, and a forwarded load could be refused on both nodes.
+
+**The price.** A refused writer waits longer, up to 24 s. While transactions' clients are spared, the others bear it all: 30% short, the median append takes 12 s for 6.
+Begun operations wait about 0.15 s for each request on a full node, where they waited 0.02. A line that has a backlog serves it before new work, so new work is late for longer after a deep burst.
+
+## Real nodes
+
+Two single secured nodes of one core each ran side by side, with slow blobs and the peak's mix. The machine was shared, so a tenth is noise. Each got 90% of a closed loop's rate, more for 30 s, and 90% again for 45 s.
+Each cell is the new rules, then the old. These builds lacked the last item above.
+
+| Offered | Commits a second in the shortage | Reads | Refusals | Backlog at its end | 45 s later | Gave up |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1.5 times | 468; 458 | 760; 493 | 566; 1,245 | 8,501; 18,370 | 873; 2,985 | 249; 1,330 |
+| 1.4 times | 509; 504 | 764; 557 | 576; 1,095 | 7,485; 13,753 | 997; 6,768 | 162; 593 |
+
+So the gain is in reads that are served and in the backlog. Commits a second in the shortage hardly moved.
+
+## Tried and dropped
+
+| Idea | Result in the model |
+| --- | --- |
+| A line stands once it holds one second of work, and not two | Fewer handshakes at a burst's start, but a pause of 0.6 s beside a flood cost 187 refusals |
+| A book for each tenth of a second | No gain, and impatient clients gave up. Filling two seconds together smooths returns enough |
+| Reads' waits also slow the pace, and a line that the loops hold back lets others pass | Writers starved while reads waited for the loops: 8% at three times the capacity |
+| Warm reads ignore the loops' bound | 35% for 25% at three times the capacity, but three times as many gave up on a cold node |
+| A warm read that has waited in full is served and not refused | The wait moved to the loop, where it is unseen, and clients timed out |
+| Any append after a load counts as begun | With 5 s between the two, 6,800 gave up for 1,150. It was on main for a few minutes |
+| Returns go first in the order of their first refusal | With a wait of 100 ms for first tries, 240 gave up in an impatient shortage. We infer that others starved behind a fresh head |
+| The pace ends after a second without a wait | A line's stock then came all at once, again and again |
+| Waybill's own clients bear a shortage, since they wait longest | Not built. It gives nothing to a workload of stock clients |
+
+We guessed wrongly that returns first would be enough. It was not without the pace, in the model. Real nodes of one core had shown no waves under the old rules, since their loops held the line.
+
+## Left
+
+- **The first 5 to 10 s of a shortage** land about 400 commits a second on a node that then lands 700. Its loops take twice the time for each commit then, and we infer handshakes and code that is compiled for the first time.
+- **Clients that mix many reads with few commits** have no cheap gate. With six reads for each commit and a fifth too much, the model's loop fills with refusals and handshakes and stays so, under the old rules too.
+  With three it lands about a third of its capacity in the shortage, and recovers. Their gate would have to be the commit, with a book of its own.
+- **Writers that take seconds between a load and a commit** still come in waves. With 2 s the model lands 80% in a backlog, from 67%.
+- At three times the capacity the model lands 22 to 35%, which is no better than before.
+- An appointment is known to one node, so a request whose table has moved can be refused again.
