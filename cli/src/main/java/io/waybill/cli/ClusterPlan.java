@@ -158,7 +158,6 @@ public final class ClusterPlan {
         List<String> options = new ArrayList<>(List.of(
                 "-Xmx" + heapMegabytes() + "m",
                 "-Djdk.virtualThreadScheduler.parallelism=" + coresEach(),
-                "-XX:CICompilerCount=" + coresEach(),
                 "-XX:ParallelGCThreads=" + coresEach() * 3 / 2));
         options.addAll(jvmOptions);
         List<String> arguments = new ArrayList<>(nodeArguments);
