@@ -174,7 +174,7 @@ public final class Node implements AutoCloseable {
         archiveSeals.enforce();
         access = accessControl(ledger);
         vertx = Vertx.builder()
-                .withTransport(new Acceptor(limits, seams.savings()))
+                .withTransport(new Acceptor(limits, seams.savings(), this::serves))
                 .with(new VertxOptions()
                         .setEventLoopPoolSize(limits.threads())
                         .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)))
@@ -540,6 +540,10 @@ public final class Node implements AutoCloseable {
         if (audit != null) {
             audit.close();
         }
+    }
+
+    private boolean serves() {
+        return liveness.isServing();
     }
 
     private Duration commitDelay() {

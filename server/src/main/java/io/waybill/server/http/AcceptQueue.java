@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
+import java.util.function.BooleanSupplier;
 
 /**
  * The first line on a request's way, where new connections wait until the event loops can read them promptly.
@@ -31,13 +32,16 @@ final class AcceptQueue extends ChannelInboundHandlerAdapter {
     private final int mostOpen;
     private final int mostUnread;
     private final Duration longestWait;
+    private final BooleanSupplier serves;
     /** In the order of their turns. No host's set is empty, and each has the oldest first. */
     private final SequencedMap<InetAddress, SequencedSet<WaitingSocket>> hosts = new LinkedHashMap<>();
 
     private int open;
     private int unread;
+    private boolean hasServed;
 
-    AcceptQueue(Listener.Limits limits) {
+    AcceptQueue(Listener.Limits limits, BooleanSupplier serves) {
+        this.serves = serves;
         mostOpen = limits.connections() + ConnectionLimiter.MAX_TURNED_AWAY;
         mostUnread = UNREAD_PER_LOOP * limits.threads();
         longestWait = limits.patience();
@@ -46,7 +50,7 @@ final class AcceptQueue extends ChannelInboundHandlerAdapter {
     @Override
     public void channelRead(ChannelHandlerContext port, Object accepted) {
         countOpen(port, 1);
-        if (unread < mostUnread) {
+        if (hasRoom()) {
             pass(port, (Channel) accepted);
             return;
         }
@@ -60,6 +64,15 @@ final class AcceptQueue extends ChannelInboundHandlerAdapter {
         hosts.values().forEach(sockets -> sockets.forEach(WaitingSocket::close));
         hosts.clear();
         port.fireChannelInactive();
+    }
+
+    /**
+     * A node that is starting meets all who have waited for it, and can serve none before it has applied its log. It takes them
+     * one at a time, since their handshakes on every loop would leave the log's thread a fraction of a core (journal/power-cut.md).
+     */
+    private boolean hasRoom() {
+        hasServed = hasServed || serves.getAsBoolean();
+        return unread < (hasServed ? mostUnread : 1);
     }
 
     private void pass(ChannelHandlerContext port, Channel socket) {
@@ -78,7 +91,7 @@ final class AcceptQueue extends ChannelInboundHandlerAdapter {
 
     private void wasRead(ChannelHandlerContext port) {
         unread--;
-        while (unread < mostUnread && !hosts.isEmpty()) {
+        while (hasRoom() && !hosts.isEmpty()) {
             InetAddress host = hosts.firstEntry().getKey();
             WaitingSocket newest =
                     hosts.putLast(host, hosts.firstEntry().getValue()).getLast();

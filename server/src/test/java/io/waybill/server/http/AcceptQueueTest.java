@@ -51,6 +51,7 @@ class AcceptQueueTest {
     private final CountDownLatch held = new CountDownLatch(1);
     private Vertx vertx;
     private int port;
+    private volatile boolean serves = true;
 
     @AfterEach
     void stop() throws IOException {
@@ -123,6 +124,19 @@ class AcceptQueueTest {
     }
 
     @Test
+    void aNodeThatHasYetToServeTakesOneConnectionAtATimeAndAnswersThemAll() throws IOException {
+        serves = false;
+        listenAndHold(new HttpServerOptions(), LONG);
+        List<Socket> all = sendMany(AcceptQueue.UNREAD_PER_LOOP + 5, "patient");
+        awaitAccepted();
+
+        held.countDown();
+
+        requireServed(all);
+        assertThat(spentMillis).filteredOn(millis -> millis >= 900).hasSize(all.size() - 1);
+    }
+
+    @Test
     void anotherHostPassesACrowdThatCameBeforeAndAfterIt() throws IOException {
         listenAndHold(new HttpServerOptions(), LONG);
         List<Socket> all = sendMany(200, "crowd");
@@ -179,7 +193,7 @@ class AcceptQueueTest {
     private void listenAndHold(HttpServerOptions options, Duration patience) {
         Listener.Limits limits = new Listener.Limits(1, 10_000, new BufferLimiter(1 << 30), patience);
         vertx = Vertx.builder()
-                .withTransport(new Acceptor(limits))
+                .withTransport(new Acceptor(limits, Saving.ALL, () -> serves))
                 .with(new VertxOptions().setEventLoopPoolSize(1))
                 .build();
         Route route = Route.instant("GET /note", Route.Access.ANYONE, call -> {

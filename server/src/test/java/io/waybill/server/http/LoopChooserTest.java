@@ -37,7 +37,7 @@ class LoopChooserTest {
 
     private void listen(Set<Saving> savings) throws IOException {
         Vertx vertx = Vertx.builder()
-                .withTransport(new Acceptor(limits, savings))
+                .withTransport(new Acceptor(limits, savings, () -> true))
                 .with(new VertxOptions().setEventLoopPoolSize(LOOPS))
                 .build();
         started.add(vertx);
