@@ -16,6 +16,9 @@ abstract sealed class Gate {
 
     abstract boolean admits(Ticket ticket, long now);
 
+    /** Called when a request that has this gate starts. */
+    void enter(long now) {}
+
     /** A principal that has little in service gets past a bound that another has filled, by a quarter. */
     final boolean isWithin(int bound, Ticket ticket) {
         return inService < bound || (inService < bound + bound / 4 && ticket.account.inService < bound / 8);
@@ -55,10 +58,12 @@ abstract sealed class Gate {
 
     /** For a warehouse's changes. While storage is behind, one that started would only make the others late. */
     static final class Changes extends Gate {
+        final Writers writers;
         private final Backend backend;
         private final int most;
 
-        Changes(Backend backend, int most) {
+        Changes(Backend backend, int most, Pace pace) {
+            writers = new Writers(line, pace);
             this.backend = backend;
             this.most = most;
         }
@@ -69,6 +74,35 @@ abstract sealed class Gate {
             return ticket.isAwaited
                     ? inService - most < most
                     : isWithin(most, ticket) && (inService == 0 || !backend.isStorageBehind(ticket.request));
+        }
+
+        @Override
+        void enter(long now) {
+            writers.pace.noteChange(now);
+        }
+    }
+
+    /**
+     * For the loads that lead to a warehouse's changes. While those wait at their gate, a writer that began would add its files to
+     * the work of storage, and then be sent back and forth with its commit.
+     */
+    static final class Writers extends Gate {
+        private final Line changes;
+        private final Pace pace;
+
+        private Writers(Line changes, Pace pace) {
+            this.changes = changes;
+            this.pace = pace;
+        }
+
+        @Override
+        boolean admits(Ticket ticket, long now) {
+            return ticket.isAwaited || pace.admits(now);
+        }
+
+        @Override
+        void enter(long now) {
+            pace.start(changes, line, now);
         }
     }
 
@@ -104,6 +138,7 @@ abstract sealed class Gate {
             restsUntil = Math.min(Math.max(restsUntil, now) + PARTS_OF_NODE * cost / room.cores(), now + LONGEST_REST);
         }
 
+        @Override
         void enter(long now) {
             spend(lengthyShare < 0.5 ? 0 : LENGTHY, now);
         }

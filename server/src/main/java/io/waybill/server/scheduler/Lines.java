@@ -78,7 +78,7 @@ final class Lines {
         }
     };
     private final Map<Object, Gate.Table> tables = new HashMap<>();
-    private final Map<ChangesKey, Gate> changes = new HashMap<>();
+    private final Map<ChangesKey, Gate.Changes> changes = new HashMap<>();
     private final Appointments appointments = new Appointments();
     /** The changes that have not ended. */
     private final Multiset<Integer> sendings = HashMultiset.create();
@@ -356,7 +356,7 @@ final class Lines {
     private void enqueue(Ticket ticket, long now) {
         ticket.alike = ticket.account.alike(ticket, room);
         ticket.table = tableOf(ticket);
-        ticket.gates = gatesOf(ticket);
+        ticket.gates = gatesOf(ticket, now);
         Account account = ticket.account;
         if (ticket.request.operation() == Operation.BORROW) {
             start(ticket, now); // A loan serves work that is in service already.
@@ -368,15 +368,16 @@ final class Lines {
         }
     }
 
-    private List<Gate> gatesOf(Ticket ticket) {
+    private List<Gate> gatesOf(Ticket ticket, long now) {
         List<Gate> gates = new ArrayList<>(3);
         if (ticket.table != null) {
             gates.add(ticket.table);
         }
-        if (ticket.isChange && !ticket.isReplay) {
-            gates.add(changes.computeIfAbsent(
+        if ((ticket.isChange && !ticket.isReplay) || ticket.kind == Kind.NEW) {
+            Gate.Changes gate = changes.computeIfAbsent(
                     new ChangesKey(ticket.warehouse, ticket.request.relayed()),
-                    _ -> new Gate.Changes(backend, mostChanges)));
+                    _ -> new Gate.Changes(backend, mostChanges, new Pace(cores, now)));
+            gates.add(ticket.isChange ? gate : gate.writers);
         }
         gates.add(ticket.alike);
         return gates;
@@ -457,7 +458,9 @@ final class Lines {
         // First, so that it is served whatever fails below.
         room.take(ticket);
         effects.start(ticket);
-        ticket.alike.enter(now);
+        for (Gate gate : ticket.gates) {
+            gate.enter(now);
+        }
         ticket.account.start(ticket, lastTag, now);
         lastTag = ticket.account.tag;
         if (!ticket.account.equals(servedLast) && ticket.request.operation() != Operation.BORROW) {

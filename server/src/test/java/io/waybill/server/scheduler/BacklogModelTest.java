@@ -71,6 +71,22 @@ class BacklogModelTest {
     }
 
     @Test
+    void writersWaitBeforeTheyBeginWhileStorageIsBehind() {
+        PeakMix mix = new PeakMix(1, 5 * SECOND);
+        double allowed = 0.6 / 1.3;
+        mix.offer(0.6, 0, 90);
+        mix.node.at(10 * SECOND, () -> mix.node.storageGapNanos = (long) (SECOND / allowed / PeakMix.CAPACITY));
+        mix.node.at(70 * SECOND, () -> mix.node.storageGapNanos = 0);
+        mix.node.run(120 * SECOND);
+
+        assertThat(mix.meanLanded(15, 70)).isGreaterThan(0.95 * allowed);
+        assertThat(mix.all).extracting(Group::gaveUp).containsOnly(0L);
+        assertThat(mix.loads.refusals).isZero();
+        assertThat(mix.appends.mostRefusalsOfARequest).isOne();
+        assertThat(mix.appends.p99(80, 90)).isLessThanOrEqualTo(mix.appends.p99(4, 10) * 3 / 2);
+    }
+
+    @Test
     void begunOperationsDoNotComeInWavesOnANodeThatIsNearlyFull() {
         PeakMix mix = new PeakMix(1, 5 * SECOND);
         mix.offer(0.5, 0, 10);
