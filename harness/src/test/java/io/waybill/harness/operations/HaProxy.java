@@ -32,7 +32,7 @@ public final class HaProxy implements AutoCloseable {
         this(port, nodes, dir, settings, askingOnly(dns, Path.of(configFor(nodes, dir))));
     }
 
-    private HaProxy(int port, List<URI> nodes, Path dir, Map<String, String> tls, String config) throws IOException {
+    HaProxy(int port, List<URI> nodes, Path dir, Map<String, String> tls, String config) throws IOException {
         uri = URI.create(nodes.getFirst().getScheme() + "://" + Ports.HOST + ":" + port);
         ProcessBuilder builder = new ProcessBuilder(Operator.program("haproxy").toString(), "-db", "-f", config)
                 .redirectErrorStream(true)
@@ -52,7 +52,7 @@ public final class HaProxy implements AutoCloseable {
         return Files.writeString(config, text.replace("libc,", "")).toString();
     }
 
-    private static String configFor(List<URI> nodes, Path dir) throws IOException {
+    static String configFor(List<URI> nodes, Path dir) throws IOException {
         if (nodes.size() == 3) {
             return Operator.CHECKOUT + "/deploy/haproxy.cfg";
         }
