@@ -10,6 +10,8 @@ public enum Bound {
     LOOPS,
     /** Its principal has as much in service as it may have beside others. */
     ALLOWANCE,
+    /** New operations are spaced out, since begun ones have lately had to wait. */
+    PACE,
     /** Its table or its warehouse has enough in service, storage is behind, or it is costly. */
     GATE
 }

@@ -111,8 +111,13 @@ final class Lines {
     }
 
     /** What holds the requests that wait, if there is room for them. */
-    Bound ownBound() {
-        return waiting.isEmpty() ? Bound.GATE : Bound.ALLOWANCE;
+    Bound ownBound(long now) {
+        for (Account account : waiting) {
+            if (account.next(now) != null) {
+                return Bound.ALLOWANCE;
+            }
+        }
+        return waiting.isEmpty() ? Bound.GATE : Bound.PACE;
     }
 
     /** At the last sweep, the longest that a request which is part of a write had waited for a core. */

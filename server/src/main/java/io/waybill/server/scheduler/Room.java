@@ -52,6 +52,7 @@ final class Room {
     private volatile long restedAt;
 
     private long unasked;
+    private boolean isTaken;
     private @Nullable Bound reached;
 
     /** @param onRoom may be called on any thread */
@@ -106,7 +107,15 @@ final class Room {
                 || has(Bound.LOOPS, onLoops.get() < ROUND * machine.cores());
     }
 
+    /** Whether any request has taken room since this was last called. */
+    boolean wasTaken() {
+        boolean was = isTaken;
+        isTaken = false;
+        return was;
+    }
+
     void take(Ticket ticket) {
+        isTaken = true;
         starting.incrementAndGet();
         giveLoop(ticket, ticket.isChange ? 0 : READ_ON_A_LOOP);
     }

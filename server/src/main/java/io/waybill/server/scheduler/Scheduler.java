@@ -141,6 +141,11 @@ public final class Scheduler {
             lines.dispatch(now());
         }
         noteBound(room.takeReached());
+        if (room.wasTaken() && holding == Bound.THREADS) {
+            // Those that were just chosen count as threads until they have started. A load takes none, and leaves room
+            // for more.
+            serial.effect(() -> serial.follow(() -> {}));
+        }
         if (delayNanos != lines.delay()) {
             delayNanos = lines.delay();
         }
@@ -154,7 +159,7 @@ public final class Scheduler {
                 requireNonNull(nanosHeld.get(holding)).addAndGet(now - heldSince);
             }
             heldSince = now;
-            holding = lines.isEmpty() ? null : requireNonNullElse(reached, lines.ownBound());
+            holding = lines.isEmpty() ? null : reached != null ? reached : lines.ownBound(now);
         }
     }
 

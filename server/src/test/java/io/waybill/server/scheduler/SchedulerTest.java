@@ -399,6 +399,31 @@ class SchedulerTest {
     }
 
     @Test
+    void requestsThatTakeNoThreadDoNotWaitForTheNextTick() {
+        node.endsAtOnce = false;
+        List<Sent> loads = node.sendMany(100, () -> request(LOAD_TABLE, "reader"));
+
+        node.coreIsTaken = false;
+        node.pass(1);
+
+        assertThat(loads).allMatch(node::serves);
+    }
+
+    @Test
+    void theTimeThatRequestsWaitGoesToTheBoundThatHeldThem() {
+        node.send(APPEND, "writer");
+        node.pass(300);
+        node.coreIsTaken = false;
+        node.loopGoesRound = false;
+        node.sendMany(100, () -> request(LOAD_TABLE, "reader"));
+        node.pass(200);
+
+        assertThat(node.scheduler.timeHeldBy(Bound.THREADS)).isEqualTo(Duration.ofMillis(300));
+        assertThat(node.scheduler.timeHeldBy(Bound.LOOPS)).isEqualTo(Duration.ofMillis(200));
+        assertThat(node.scheduler.timeHeldBy(Bound.GATE)).isZero();
+    }
+
+    @Test
     void largeRepliesThatEndInOneRoundDoNotKeepLaterReadsOut() {
         node.coreIsTaken = false;
         node.endsAtOnce = false;
