@@ -41,6 +41,25 @@ Nodes tell each other how full they are in a field of the ping that 0.6.0 sends 
 
 The signal has to be the waits. A refusing node on those machines shows only 82 to 85% of its cores in use. And cores that are all in use say nothing where nodes share a machine, or a batch job of low priority runs beside one.
 
+## On real nodes
+
+Two nodes had one core each and the third had two, with TLS, authentication and the audit log. The peak's mix was offered at 1,100 commits a second, which is about all that they can do with equal weights, and the large node was away for 20 s.
+The builds differ only in this rule, and ran in turn on a 32-core machine of their own. The compilers ran on other cores, and no run checked the promises.
+
+| Fault | Rule | Waiting at the fault | At the return | 40 s later | Commits a second in those 40 s | Gave up |
+| --- | --- | --- | --- | --- | --- | --- |
+| Kill | Before | 9,322; 7,083; 6,243 | 23,035; 16,785; 17,712 | 29,794; 31,284; 26,237 | 722; 904; 764 | 8,747; 6,092; 5,024 |
+| | Now | 2,415; 480; 405 | 12,473; 8,265; 7,921 | 23,742; 12,552; 10,783 | 779; 997; 1,019 | 1,638; 245; 198 |
+| Freeze | Before | 12,151; 7,406; 1,711 | 29,118; 18,365; 15,732 | 25,359; 14,934; 20,035 | 942; 1,139; 859 | 8,788; 2,092; 3,656 |
+| | Now | 2,268; 396; 998 | 14,915; 9,557; 9,659 | 15,158; 5,195; 3,639 | 1,059; 1,200; 1,238 | 1,289; 177; 103 |
+
+**At most a fifth as many gave up in each pair, but no run cleared its backlog.** Much of the gain came before the fault, when the small nodes settled at weights near 40. The host also kept the old build's runs waiting about twice as long, so the table flatters the new one.
+Between two survivors, the old rule's weights swung by 30 to 50 points in 5 s at worst, and the new one's stood still.
+
+Two more pairs ran on a shared machine, on one-core nodes of which two lost about half of their time to a busy loop. After a kill, 3,840 and 105 operations gave up with the old rule, and 311 and 19 with the new. The first of those had no limit yet on the pace of a fall.
+
+On three 8-core machines, one run had this rule among many other changes. Nobody gave up through a kill, no weight moved in the 50 s before it, and the returning node reached 100 in 20 s without refusing anything.
+
 ## In the model
 
 `ClusterModel` now has machines of unlike speeds, tables that are dealt by the real hash and cost their heir a second of their work, and refused work that comes back.
@@ -89,4 +108,5 @@ A planned stop of the leader took 1.4 s on one-core nodes at 70% load. One secon
 
 - With TLS, the balancer takes 4 s to give up a frozen node, and sends its tables' stock requests there until then. Passing over an owner that has requests and has answered none for half a second would spare most of them, though not the p99.
 - A full node may refuse a load that it would only forward, even if the owner has spare cores. That happens once for each table that has moved, and for all stock loads of a node that has earned less than 50.
+- A cold node that is always somewhat short stays low. In the kills above, the large node had a weight of 51 to 76 after 40 s.
 - A node that works as much as the others keeps 50, so a machine whose cores are over twice as slow still keeps too much.

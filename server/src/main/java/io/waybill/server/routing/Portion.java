@@ -5,7 +5,7 @@ import java.util.List;
 /**
  * The part of the weight that this node has earned which its cores can carry. It falls while the node is short of cores and another
  * has some to spare, and grows while the node has some itself. So nothing moves while no node is short, or while all are.
- * See journal/weights-by-capacity.md.
+ * See journal/spare-cores.md.
  */
 final class Portion {
     /** From this fullness on, a node's cores make it late in all that it does, also where no wait for one shows. */
@@ -52,8 +52,7 @@ final class Portion {
         if (ticksInExcess > PATIENCE) {
             double usual = others.stream().mapToInt(Load::millicores).average().orElseThrow();
             double least = LEAST * Math.min(1, own.millicores() / Math.max(1, usual));
-            // Beside idle nodes the cause is often a burst on one hot table, which should end before the table has
-            // moved.
+            // Beside idle nodes the cause is often a burst on one hot table, which may end before that moves.
             part = Math.max(part - PACE * Math.min(excess, 1 - FULL), Math.min(part, least));
             restLeft = REST;
         } else if (restLeft > 0) {
