@@ -105,3 +105,4 @@ Each is one start, and the two starts with the defaults differ by 18%. The AOT c
 
 The floor is a JVM that has to compile: about 25 CPU-seconds for that, and as much again in slow code meanwhile. Only compiled code that outlives the process would remove it.
 [A later trial](restart.md) did find a large gain from the AOT cache, on nodes whose compilers had other cores.
+[A still later one](power-cut.md) found the one thread for C1 starved, and gave the compilers twelve.

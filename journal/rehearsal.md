@@ -19,6 +19,8 @@ We had relied on a returning node's [small first weight](cold-start.md#what-was-
 | [The JVM's ahead-of-time cache](restart.md) | It helps beside this, where an operator has made it. It holds no compiled code |
 | **Run commits on a catalog in memory** | Chosen. It was [rejected for every start](cold-start.md#what-was-left), so it runs only on a node that may get a hot table, in the background, and only until it has had 1,000 commits, real or not |
 
+It has since been made to run [at every restart](power-cut.md) too.
+
 The scratch catalog has its own ledger, storage and caches, so it can change no answer. It runs the append endpoint and loads. A standard commit's own checks, HTTP and the S3 client stay as cold as they were.
 
 ## Measured

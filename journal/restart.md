@@ -85,3 +85,5 @@ Both columns have one more change: `serve` no longer reads the options of every 
 
 **What is left.** About a second passes between listening and a leader, mostly for the first read of a mark and for surveys that are 500 ms apart. We left the disk guard alone. Then comes the log, and a first commit that fetches its table's files.
 The load has no TLS. Local clusters do not use the cache. No image has been built with the new step.
+
+[A later page](power-cut.md) profiles a secured restart, in which this cache gained far less.
