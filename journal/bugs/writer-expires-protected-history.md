@@ -38,3 +38,10 @@ An expiry looks for two more rows for each snapshot. None of this was timed.
 **Left:** new commits push older snapshots out of the count, which is what the count means.
 
 **Tests:** `ProtectionTest`, from `norEscapeTheCountByARollback` to `aQuietTablesHeadGoesIf`.
+
+## A publication gave no reprieve
+
+- **Found by** a tester, a model. A writer deleted rows on a branch and published it, and could expire the old head at once.
+- **Cause:** the policy marks a request as a mere writer's only for the operations that can loosen protection, and a publication was not among them. `ProtectionTest` makes its own mark, so it could not see that.
+- **Fix and test:** it is among them, which `WritersClearanceTest` checks through the policy. Its case for a publication failed before.
+- **Open,** from the same tester: after a weekend without commits, Friday's reprieve outlasts its age, and a writer's expiry on Wednesday is refused whole. Leaving the snapshot out in silence would be worse, since a stock client then deletes its files.

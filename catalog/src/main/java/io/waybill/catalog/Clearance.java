@@ -56,7 +56,7 @@ public record Clearance(
                 && provisos.get(pathOf(List.of(name.namespace().levels()), name.name())) == proviso;
     }
 
-    /** For a table that a standard commit, a create or a rename names. */
+    /** For a table that a standard commit, a publication, a create or a rename names. */
     public boolean administers(TableIdentifier name) {
         return provisos.isEmpty()
                 || !provisos.containsKey(pathOf(List.of(name.namespace().levels()), name.name()));

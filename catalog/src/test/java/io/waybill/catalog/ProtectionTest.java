@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Only an admin may loosen what protects a table's files or history, by whatever route. */
 class ProtectionTest {
@@ -282,6 +283,23 @@ class ProtectionTest {
         commitAsWriter(table, it -> it.newAppend().commit());
 
         assertForbidden(asWriter(Operation.COMMIT_TABLE, expiring(head).toString()));
+    }
+
+    @Test
+    @ExpectedToFail("One snapshot that must stay refuses a whole expiry")
+    void aJobThatRestedOverAWeekendStillExpiresWhatIsOld() {
+        Table table = catalog.create("t", parse(MANAGED));
+        long thursday = catalog.append("t");
+        catalog.advance(Duration.ofDays(1));
+        long friday = catalog.append("t");
+        catalog.advance(Duration.ofDays(3));
+        table.refresh();
+        commitAsWriter(table, it -> it.newAppend().commit());
+        catalog.advance(Duration.ofHours(49));
+        ObjectNode expiry = expiring(thursday);
+        expiry.withArray("/updates/0/snapshot-ids").add(friday);
+
+        assertThat(asWriter(Operation.COMMIT_TABLE, expiry.toString()).status()).isEqualTo(200);
     }
 
     @Test

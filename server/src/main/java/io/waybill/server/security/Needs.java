@@ -54,7 +54,7 @@ final class Needs {
     /** Whether a change for which {@code write} is enough could loosen a table's protection, which only an admin may. */
     static boolean mayLoosen(Grant need, Operation operation) {
         return switch (operation) {
-            case COMMIT_TABLE, COMMIT_TRANSACTION, CREATE_TABLE, RENAME_TABLE -> need.level() == WRITE;
+            case COMMIT_TABLE, COMMIT_TRANSACTION, PUBLISH, CREATE_TABLE, RENAME_TABLE -> need.level() == WRITE;
             default -> false;
         };
     }
