@@ -21,3 +21,5 @@
 
 - **Cost:** of 200,000 random passwords of 32 printable characters, the pattern now fits 0.97%, and fitted 0.49% before. The message says how to write such a one.
 - **Test:** `SettingsFileTest`.
+
+A tester, a model, then logged in with `$NAME!`, `$NAME+pepper`, `$$NAME` and `prod-%NAME%`. A name of six or more capitals now counts whatever surrounds it.

@@ -32,6 +32,7 @@ public final class SettingsFile {
                     // Few passwords have a name that is all in one case, so that counts anywhere. Two signs are a
                     // process's id.
                     "(?<!\\$)\\$([A-Z][A-Z0-9_]{2,}|[a-z][a-z0-9_]{2,})($|[/:,.@$\"'-])",
+                    "\\$[A-Z_][A-Z0-9_]{5,}(?!\\w)|%[A-Z_][A-Z0-9_]{5,}%",
                     "^%[A-Za-z_]\\w*%($|/)",
                     "^\\{\\{.*}}$|\\{\\{[\\w .|-]+}}"),
             "has a placeholder such as ${NAME}, which nothing expands. Write the value itself."

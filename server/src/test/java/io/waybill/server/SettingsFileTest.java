@@ -38,6 +38,10 @@ class SettingsFileTest {
                 "prod$production",
                 "prod_$production",
                 "$PRODUCTION$SECRET",
+                "$PRODUCTION+pepper",
+                "prod$_PRODUCTION==",
+                "$$PRODUCTION",
+                "prod-%PRODUCTION%",
                 "waybill-{{ production }}",
                 "s3://$PRODUCTION/lake",
                 "n1=$PRODUCTION:8181:8182"
