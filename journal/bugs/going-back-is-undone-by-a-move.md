@@ -26,3 +26,9 @@
 - **Cost:** one row for each register, and a drop or unregister reads the start of another catalog's highest file. A copy from an old file that is written to and dropped now outnumbers an original that has been idle since the register.
 - **Left:** a table that came by a plain import and has only been read looks just like a stale copy. By reading, a source's expiry between the cut-over and its last step still makes a file that counts as later.
 - **Tests:** `LastFileTest`, and `MirrorsTest.norDoTheyKeepTheHighestNumberOnceTheTableLeaves`. The expected failure for the source's last file had failed in its set-up, with a file of the wrong partition spec, and so had shown nothing.
+
+## A copy that was only compacted
+
+- **Found by** a tester, a model, in that fix. Upkeep compacted a stale copy, which moved main. Its drop then outnumbered the live original, whose highest file lacked five commits.
+- **Fix:** the row holds main's snapshot at the arrival, and compactions since then do not count. If the first of several has expired, the table counts as written to.
+- **Test:** `LastFileTest.norIfItWasOnlyCompacted` failed before.

@@ -8,13 +8,16 @@ import com.google.common.reflect.Reflection;
 import io.waybill.ledger.Command;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.UnavailableException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
+import org.apache.iceberg.DataFile;
 import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.junit.jupiter.api.Test;
@@ -287,6 +290,42 @@ class LastFileTest extends OnOneTable {
         assertThat(catalog.send(Operation.DROP_TABLE, "copy", "").status()).isEqualTo(204);
 
         assertThat(catalog.newestMetadataFile()).isEqualTo(other);
+    }
+
+    @Test
+    void norIfItWasOnlyCompacted() {
+        catalog.owner = catalog.newNodeThatLists(catalog.ledger, _ -> 0);
+        DataFile small = catalog.newFile(0);
+        Table original = catalog.create("original", Map.of());
+        original.newAppend().appendFile(small).commit();
+        TableMetadata earlier = catalog.load("original");
+        checkState(catalog.send(Operation.UNREGISTER_TABLE, "original", "").status() == 200);
+        String other = writeInAnotherCatalog(earlier, "00009-original.metadata.json", 0);
+        String taken = writeInAnotherCatalog(earlier, "00002-current.metadata.json", 0);
+        overwriteAcceptingLoss("copy", taken);
+        catalog.advance(Duration.ofSeconds(1));
+        catalog.table("copy", "upkeep")
+                .newRewrite()
+                .deleteFile(small)
+                .addFile(catalog.newFile(0))
+                .commit();
+
+        assertThat(catalog.send(Operation.DROP_TABLE, "copy", "").status()).isEqualTo(204);
+
+        assertThat(catalog.newestMetadataFile()).isEqualTo(other);
+    }
+
+    @Test
+    @ExpectedToFail(value = "It looks just like a table that has gone back", withExceptions = AssertionError.class)
+    void aStaleCopyThatWasWrittenToLeavesItsIdleOriginalOnTop() {
+        TableMetadata earlier = ofAnotherCatalog();
+        String original = writeInAnotherCatalog(earlier, "00009-original.metadata.json", 0);
+        registerFromAnotherCatalog(earlier, "copy");
+        catalog.append("copy");
+
+        catalog.send(Operation.DROP_TABLE, "copy", "");
+
+        assertThat(catalog.newestMetadataFile()).isEqualTo(original);
     }
 
     @Test

@@ -32,8 +32,7 @@ public final class Departure implements Change {
         noted = OptionalLong.empty(); // The table may have new directories since an earlier attempt.
         covered = Set.copyOf(departures.note(
                 likelyBase.tableId(), likelyBase.definition().metadata().uuid()));
-        newest = NewestFiles.of(
-                likelyBase.tableId(), likelyBase.base(), likelyBase.definition(), ledger.rows(), warehouse);
+        newest = NewestFiles.of(likelyBase.tableId(), likelyBase.definition(), ledger.rows(), warehouse);
         noted = OptionalLong.of(likelyBase.tableId());
     }
 

@@ -96,8 +96,7 @@ public final class Drops {
                             committed.id(), committed.definition().metadata().uuid());
             NewestFiles newest = committed == null
                     ? NewestFiles.NONE
-                    : NewestFiles.of(
-                            committed.id(), committed.head(), committed.definition(), ledger.rows(), warehouse);
+                    : NewestFiles.of(committed.id(), committed.definition(), ledger.rows(), warehouse);
             return pipeline.locked(lane, () -> {
                 Lane.Tip tip = lane.tip();
                 TableState table = tip.table();

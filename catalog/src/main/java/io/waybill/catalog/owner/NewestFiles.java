@@ -10,7 +10,6 @@ import io.waybill.tables.files.StorageException;
 import io.waybill.tables.files.Warehouse;
 import io.waybill.tables.state.Arrival;
 import io.waybill.tables.state.Definition;
-import io.waybill.tables.state.Head;
 import io.waybill.tables.state.MetadataFiles;
 import io.waybill.tables.state.MetadataJson;
 import java.io.IOException;
@@ -34,7 +33,7 @@ record NewestFiles(long number, Set<String> locations) {
 
     static final NewestFiles NONE = new NewestFiles(0, Set.of());
 
-    static NewestFiles of(long tableId, Head head, Definition table, Rows rows, Warehouse warehouse) {
+    static NewestFiles of(long tableId, Definition table, Rows rows, Warehouse warehouse) {
         TreeMultimap<Long, String> all = TreeMultimap.create();
         TreeMultimap<Long, String> own = TreeMultimap.create();
         try {
@@ -50,7 +49,7 @@ record NewestFiles(long number, Set<String> locations) {
             // Nodes need not be allowed to list, and a register here still refuses the files that this misses.
             LOG.warn("Table {} leaves without a listing of its folder: {}", tableId, MetadataJson.quote(e.toString()));
         }
-        Predicate<String> isGivenUp = givenUpFor(tableId, head, table.uuid(), rows, warehouse);
+        Predicate<String> isGivenUp = givenUpFor(tableId, table.uuid(), rows, warehouse);
         NewestFiles highest = highestOf(all);
         return highest.locations.stream()
                         .allMatch(file -> own.containsEntry(highest.number, file) || isGivenUp.test(file))
@@ -71,10 +70,10 @@ record NewestFiles(long number, Set<String> locations) {
                         files.keySet().last(), files.get(files.keySet().last()));
     }
 
-    private static Predicate<String> givenUpFor(long tableId, Head head, String uuid, Rows rows, Warehouse warehouse) {
+    private static Predicate<String> givenUpFor(long tableId, String uuid, Rows rows, Warehouse warehouse) {
         return file -> !Copies.cameBesideOriginal(rows, tableId)
                 && Uuids.liveTables(rows, uuid).stream().allMatch(id -> id == tableId)
-                && Arrival.supersedesUntil(rows, tableId, head).stream()
+                && Arrival.supersedesUntil(rows, tableId).stream()
                         .anyMatch(millis -> isUnchangedSince(millis, uuid, file, warehouse));
     }
 

@@ -392,7 +392,7 @@ final class Target {
         if (change() instanceof Import file && file.isOfFile()) {
             Descent.noteSource(
                     table, file.metadata(), !hasCommitsMadeHere, draft.lineage().rows());
-            Arrival.note(draft, table.head(), file.metadata(), change.naming() == TableChange.Naming.CUT_OVER);
+            Arrival.note(draft, file.metadata(), change.naming() == TableChange.Naming.CUT_OVER);
         }
         announce(draft, transaction);
         transaction.edit(draft.lineage().rows().edits().all());
