@@ -17,12 +17,16 @@ import io.waybill.ledger.raft.Beginning;
 import io.waybill.ledger.raft.Epoch;
 import io.waybill.ledger.raft.Forebears;
 import io.waybill.ledger.raft.HomeNote;
+import io.waybill.ledger.raft.HomeNotes;
+import io.waybill.ledger.raft.MarkStore;
 import io.waybill.ledger.raft.RaftLedger;
 import io.waybill.ledger.raft.guard.DataDirectory;
 import io.waybill.server.http.Threads;
 import io.waybill.storage.s3.LeanS3FileIO;
 import io.waybill.tables.state.Footprint;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -119,10 +123,9 @@ final class OwnStorage {
      */
     void requireOldHome(Rows rows, FileIO storage, @Nullable Epoch epoch) {
         long self = epoch == null ? DataDirectory.NONE : epoch.cluster();
-        List<HomeNote> notes = locations.stream()
-                .flatMap(location -> HomeNote.allIn(marksIn(location, storage)).stream()
-                        .filter(note -> note.place().equals(location.place())))
-                .toList();
+        Map<String, MarkStore> byPlace = new LinkedHashMap<>();
+        locations.forEach(location -> byPlace.put(location.place(), marksIn(location, storage)));
+        HomeNotes notes = HomeNotes.leftIn(byPlace);
         // One that is gone back to has its own home, where its successor has left its notice.
         if (epoch == null || epoch.isOfRestoredDrill()) {
             requireForebearsMarks(rows, storage, self);

@@ -124,6 +124,18 @@ final class Epochs implements Restore.Clusters {
                 .toList();
     }
 
+    /** The ids of the clusters that a claim here would halt, beside those that it is told of. */
+    List<String> withMarksOrClaims() {
+        return Stream.concat(withMarks().stream(), claims().stream().map(claim -> DataDirectory.name(claim.cluster)))
+                .distinct()
+                .toList();
+    }
+
+    boolean hasClaimed(String cluster) {
+        return lastClaimOf(HexFormat.fromHexDigitsToLong(cluster)).isPresent();
+    }
+
+    /** Whether it has had its first location here. {@link HomeNotes#showRunOf} also knows of one that lives elsewhere. */
     boolean hasRun(String cluster) {
         return storage.locations().stream()
                 .anyMatch(location ->

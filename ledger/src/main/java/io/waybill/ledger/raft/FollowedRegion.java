@@ -64,7 +64,10 @@ public final class FollowedRegion {
                         ? CompletableFuture.completedFuture(new Reach(false, unread))
                         : failureOf(() -> marks().write(WRITE_PROBE, new byte[0]))
                                 .thenCombine(
-                                        failureOf(() -> requireHomeOf(cluster)),
+                                        failureOf(() -> {
+                                            requireHomes(cluster, DataDirectory.NONE);
+                                            requireTraceOfSuccessors(cluster);
+                                        }),
                                         (unwritten, away) ->
                                                 unwritten == null ? new Reach(true, away) : unwritable(unwritten)));
     }
@@ -78,13 +81,25 @@ public final class FollowedRegion {
         return new Reach(true, "It answers reads, and fails writes: " + failure);
     }
 
-    /** The clusters that have replaced one, by either region's marks. One that never ran, as after a promotion that failed, has committed nothing. */
+    /** The clusters that have replaced one, by either region's marks, and may have committed something. */
     public List<String> successorsOf(String cluster, Reach reach) {
-        return (reach.isReadable ? Stream.of(new Epochs(config), epochs()) : Stream.of(new Epochs(config)))
-                .flatMap(region -> new ReplicatedEpochs(region)
-                        .successorsOf(cluster).stream().filter(region::hasRun))
+        // A claim alone says nothing in the replica, where a promotion that failed leaves one.
+        Stream<String> inReplica = Promotion.clustersIn(config).successorsOf(cluster).stream()
+                .filter(successor -> hasRunWith(config.marks(), successor));
+        return Stream.concat(inReplica, reach.isReadable ? successorsThere(cluster) : Stream.empty())
                 .distinct()
                 .toList();
+    }
+
+    private Stream<String> successorsThere(String cluster) {
+        return new ReplicatedEpochs(epochs())
+                .successorsOf(cluster).stream()
+                        .filter(successor -> epochs().hasClaimed(successor) || hasRunWith(marks(), successor));
+    }
+
+    private boolean hasRunWith(MarkStore storage, String cluster) {
+        return new Epochs(storage, config.clock()).hasRun(cluster)
+                || HomeNotes.allIn(storage).showRunOf(cluster);
     }
 
     private static CompletableFuture<@Nullable String> failureOf(Runnable request) {
@@ -135,7 +150,8 @@ public final class FollowedRegion {
             if (!owed.isEmpty() && config.origin() != null && !ledger.isDrill()) {
                 requireMarksOf(owed.getFirst());
                 fence(owed, successor);
-                requireHomeOf(owed.getFirst());
+                fenceSuccessorsOf(owed.getFirst(), successor);
+                requireHomes(owed.getFirst(), successor);
                 RaftLedger.await(ledger.propose(new Command(null, List.of(), List.of(new Edit.Delete(UNFENCED)))));
                 LOG.info("The old region's storage has answered, and its cluster {} is now fenced", owed.getFirst());
             }
@@ -149,13 +165,39 @@ public final class FollowedRegion {
         }
     }
 
-    /** A notice in any other location stops the cluster late, or not at all. */
-    private void requireHomeOf(String cluster) {
-        List<String> homes = HomeNote.homesBeyond(HomeNote.allIn(marks()), cluster);
+    /** The promotion may not have known of them. It spares one that has replaced this cluster too, and so has fenced it before its claim. */
+    private void fenceSuccessorsOf(String cluster, long self) {
+        String own = DataDirectory.name(self);
+        List<String> others =
+                successorsThere(cluster).filter(other -> !other.equals(own)).toList();
+        checkArgument(!new Epochs(config).isReplaced(own), "This cluster has been replaced");
+        fence(others, self);
+    }
+
+    /** Of a cluster, and of all that are fenced with it. A notice in any other location stops one late, or not at all. */
+    private void requireHomes(String cluster, long self) {
+        HomeNotes notes = HomeNotes.allIn(marks());
+        List<String> homes = notes.homesBeyond(cluster);
         checkArgument(
                 homes.isEmpty(),
                 "The cluster's first location is now %s, which these settings do not reach there",
                 String.join(" and ", homes));
+        List<String> others = notes.homesBeyond(other -> epochs().hasRun(other) || epochs().hasClaimed(other), self);
+        checkArgument(
+                others.isEmpty(),
+                "Another cluster has used this storage, and these settings do not reach its first location, %s",
+                String.join(" and ", others));
+    }
+
+    /** One that has only claimed may never have started. But it may also live elsewhere and leave no notes, as a cluster of 0.6.0 does. */
+    private void requireTraceOfSuccessors(String cluster) {
+        List<String> unseen = successorsThere(cluster)
+                .filter(successor -> !hasRunWith(marks(), successor) && !epochs().isReplaced(successor))
+                .toList();
+        checkArgument(
+                unseen.isEmpty(),
+                "Cluster %s has replaced it, and has either not started or has a first location that these settings do not reach",
+                String.join(" and ", unseen));
     }
 
     /** A notice that went to the replica itself, or to some other bucket, would stop nobody. */

@@ -9,7 +9,6 @@ import io.waybill.ledger.Packer;
 import io.waybill.ledger.Rows;
 import io.waybill.ledger.raft.guard.DataDirectory;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -48,19 +47,10 @@ public final class Forebears {
      * @param notes those that were left in that storage
      * @param self the cluster that would claim, if it has run
      */
-    public static List<String> homesBeyond(MarkStore storage, List<HomeNote> notes, Rows rows, long self) {
+    public static List<String> homesBeyond(MarkStore storage, HomeNotes notes, Rows rows, long self) {
         Epochs epochs = new Epochs(storage, MachineClock.REAL_TIME);
-        return notes.stream()
-                .map(HomeNote::cluster)
-                .distinct()
-                .filter(other -> !other.equals(DataDirectory.name(self)) && !epochs.isReplaced(other))
-                .filter(other -> in(rows).contains(other)
-                        || epochs.hasRun(other)
-                        || epochs.lastClaimOf(HexFormat.fromHexDigitsToLong(other))
-                                .isPresent())
-                .flatMap(other -> HomeNote.homesBeyond(notes, other).stream())
-                .distinct()
-                .toList();
+        return notes.homesBeyond(
+                other -> in(rows).contains(other) || epochs.hasRun(other) || epochs.hasClaimed(other), self);
     }
 
     private static Packer prefix() {

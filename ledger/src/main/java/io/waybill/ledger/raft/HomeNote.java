@@ -8,6 +8,7 @@ import com.google.common.hash.Hashing;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.UnavailableException;
 import io.waybill.ledger.Unpacker;
+import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -38,12 +39,10 @@ public record HomeNote(String cluster, long move, String place, List<String> hom
         }
     }
 
-    /** Those in every location of some storage. */
-    public static List<HomeNote> allIn(MarkStore storage) {
+    static List<HomeNote> allIn(MarkStore location) {
         try {
-            return storage.locations().stream()
-                    .flatMap(location -> location.list(FOLDER).stream().map(location::read))
-                    .map(note -> new Unpacker(requireNonNull(note)))
+            return location.list(FOLDER).stream()
+                    .map(name -> new Unpacker(requireNonNull(location.read(name))))
                     .map(in -> new HomeNote(in.text(), in.number(), in.text(), in.untilEnd(Unpacker::text)))
                     .toList();
         } catch (RuntimeException e) {
@@ -52,7 +51,7 @@ public record HomeNote(String cluster, long move, String place, List<String> hom
     }
 
     /** The last homes of a cluster that some notes name, and that none of them came from. */
-    static List<String> homesBeyond(List<HomeNote> notes, String cluster) {
+    static List<String> homesBeyond(Collection<HomeNote> notes, String cluster) {
         List<HomeNote> own =
                 notes.stream().filter(note -> note.cluster.equals(cluster)).toList();
         long last = own.stream().mapToLong(HomeNote::move).max().orElse(0);

@@ -165,7 +165,7 @@ public final class Promotion {
         }
         config.restoreCheck().accept(rows);
         if (reach.join().isReadable()) {
-            old.addAll(origin.epochs().withMarks());
+            old.addAll(origin.epochs().withMarksOrClaims());
         }
         if (reach.join().obstacle() == null) {
             try {

@@ -8,6 +8,7 @@ import io.waybill.ledger.memory.MemoryLedger;
 import io.waybill.ledger.raft.TestCluster.MemoryMarks;
 import io.waybill.ledger.raft.guard.DataDirectory;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -57,6 +58,19 @@ class HomeNoteTest {
     }
 
     @Test
+    void aNoticeCountsOnlyInAPlaceWhereItsClusterHasLeftANote() {
+        MemoryMarks copy = new MemoryMarks();
+        lake.further.add(copy);
+        note(FOREBEAR, 1, "new");
+        new HomeNote(DataDirectory.name(FOREBEAR), 1, "new", List.of("new")).leaveIn(copy);
+        var _ = new Epochs(copy, clock).claim(OTHER, Forebears.in(restored.rows()));
+        HomeNotes notes = HomeNotes.leftIn(Map.of("lake", lake, "new-copy", copy));
+
+        assertThat(Forebears.homesBeyond(lake, notes, restored.rows(), DataDirectory.NONE))
+                .containsExactly("new");
+    }
+
+    @Test
     void anIndependentClusterThatTheClaimLeavesAloneDoesNotCount() {
         note(OTHER, 0, "elsewhere");
 
@@ -79,6 +93,6 @@ class HomeNoteTest {
     }
 
     private List<String> homesBeyond() {
-        return Forebears.homesBeyond(lake, HomeNote.allIn(lake), restored.rows(), DataDirectory.NONE);
+        return Forebears.homesBeyond(lake, HomeNotes.allIn(lake), restored.rows(), DataDirectory.NONE);
     }
 }

@@ -224,6 +224,54 @@ class PromotionTest {
     }
 
     @Test
+    void aSuccessorWhoseHomeIsNewIsNamedAndNeverCalledFenced() {
+        String successor = restoreInTheEast();
+        new HomeNote(successor, 0, "s3://old", List.of("s3://new")).leaveIn(east.marks);
+
+        assertThatThrownBy(() -> promote(Fencing.EVEN_IF_RUNNING, false))
+                .hasMessageContainingAll("s3://new", "--old-cluster-stopped");
+        assertThat(promote(Fencing.IF_STOPPED, true).successors()).containsExactly(successor);
+
+        RaftLedger promoted = west.startAll().node("n1");
+        await().until(() -> east.marks.read(Epochs.REPLACED + successor) != null);
+        new FollowedRegion(west.config("n1"))
+                .fenceIfOwed(promoted, promoted.epoch().cluster());
+        assertThat(promoted.unfenced()).contains(successor);
+    }
+
+    @Test
+    void theReplicaShowsSuchASuccessorByItsNote() {
+        String successor = restoreInTheEast();
+        new HomeNote(successor, 0, "s3://old", List.of("s3://new")).leaveIn(east.marks);
+        west.marks.stored.putAll(east.marks.stored);
+        east.marks.down = true;
+
+        assertThat(promote(Fencing.IF_STOPPED, true).successors()).containsExactly(successor);
+    }
+
+    @Test
+    void aSuccessorThatHasOnlyClaimedNeedsTheOperatorsWord() {
+        String successor = restoreInTheEast();
+
+        assertThatThrownBy(() -> promote(Fencing.IF_STOPPED, false))
+                .hasMessageContainingAll(successor, "--old-cluster-stopped");
+    }
+
+    @Test
+    void aSuccessorThatThePromotionCouldNotSeeIsFencedOnceItsStorageIsBack() {
+        String successor = restoreInTheEast();
+        east.marks.down = true;
+        assertThat(promote(Fencing.IF_STOPPED, true).successors()).isEmpty();
+        RaftLedger promoted = west.startAll().node("n1");
+
+        east.marks.down = false;
+        await().until(() -> promoted.unfenced().isEmpty());
+
+        assertThat(east.marks.list(Epochs.REPLACED))
+                .containsExactlyInAnyOrder(Epochs.REPLACED + saved().cluster(), Epochs.REPLACED + successor);
+    }
+
+    @Test
     void aRegionThatFailsOnlyWritesIsReadAndItsFenceIsOwed() {
         write("uncopied");
         east.stop("n1");
@@ -275,6 +323,14 @@ class PromotionTest {
         promoted.takeOver(false);
 
         assertThat(Gap.endOf(promoted)).isGreaterThan(began + 1000);
+    }
+
+    /** Returns the new cluster, which has only claimed its epoch. */
+    private String restoreInTheEast() {
+        east.stop("n1");
+        Epochs epochs = new Epochs(east.config("n1"));
+        time.hurryUntil(CompletableFuture.runAsync(() -> epochs.claim(2, List.of()))::isDone);
+        return DataDirectory.name(2);
     }
 
     private void write(String row) {
