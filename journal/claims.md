@@ -32,7 +32,7 @@ The rows now have each member's first location, and count a *move* whenever the 
 | --- | --- | --- |
 | Where does a restore learn of the last home? | From a note in each of the cluster's locations (`HomeNote`) | From its rows: a backup may be older than the move. From the age of the marks: that does not tell a cluster that has moved from one that has died |
 | A note that says "moved", or one that names the home? | It names the home, and the place where it was left | "Moved" must be deleted at a move back, and a late write brings it back. Without its own place, a copy of all buckets would be refused for its original's notes |
-| Whose notes count? | Those of each cluster that the claim would halt, unless it is replaced already | Only the forebears': a successor that lives elsewhere is not in an old backup. Everyone's: an independent catalog that shares a further location would stop every restore |
+| Whose notes count? | Those of each cluster that the claim would halt, unless a notice beside its own note says that it is replaced | Only the forebears': a successor that lives elsewhere is not in an old backup. Everyone's: an independent catalog that shares a further location would stop every restore |
 | Does a node wait for its notes? | No. It tries again every 5 s | Waiting: a further location that is down would stop the catalog at each start |
 | How does a team's location hear of a move? | By another claim with the *same* number and the new move. The node lists again before it serves | A higher number, as the tester suggested: if it landed late, it would take the location back from an adopter that had finished its wait |
 | And one that nobody uses? | Its tenure is an open question until it has the last move, so background work asks | Waiting for a request: an idle warehouse would go to a copy |
@@ -55,6 +55,18 @@ Now each node also tries every former location once, at its start and at each mo
 
 What is left: nodes that lose their way to the old home in the same restart, as by a new endpoint or mapping, cannot leave a note there. A restore there halts nobody, and inherits no warehouse that has heard of the move.
 But if its backup is from before the move, it passes for a successor to its mirrors. A standby that still follows that place believes that it can fence, though its archive ends at the move unless that lies elsewhere. A move under 0.6.0 is unknown until the upgrade.
+
+### What shows that a cluster has run, or was replaced
+
+A tester, a model, then found [two more cases](bugs/successor-in-a-new-home-is-overlooked.md) in which evidence was read in the wrong place. `HomeNotes` now has one rule for restores, takeovers and promotions:
+a note shows that its cluster has run and that the location was its own, and a notice counts only beside such a note. Only the chosen options were built.
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| Is a claim alone a successor? | In the old region, yes. It needs the operator's word unless it is replaced | In the replica too: a promotion that failed leaves one there, and must run again. In neither: a cluster of 0.6.0 leaves no notes, and a restored one may be about to start |
+| Whose notices count? | Any other cluster's | The asker's own: a promoted cluster leaves them wherever it can, and would then call everyone fenced |
+| Whom does an owed fence stop? | Those in its row, and the followed cluster's successors | Everyone with a claim: the fence can be owed for good, and would halt each later cluster in that region |
+| From whom does a promotion inherit, in a line with a copy? | The copy, and the cluster that it followed | Taking a backup of 0.6.0 for no copy: its rows cannot tell, and staging would take a live warehouse |
 
 ## Wrong guesses
 

@@ -6,6 +6,7 @@ import io.waybill.catalog.warehouses.WarehouseRow;
 import io.waybill.catalog.warehouses.WarehouseRows;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Rows;
+import io.waybill.ledger.raft.HomeNotes;
 import io.waybill.ledger.raft.LocationClaim;
 import io.waybill.ledger.raft.MachineClock;
 import io.waybill.ledger.raft.Member;
@@ -24,10 +25,13 @@ record ClaimSite(NodeConfig node, WarehouseRow row) implements LocationClaim.Sit
                 ledger, new BlobMarks(storage, List.of(row.location()), "/_waybill/"), this, MachineClock.system());
     }
 
-    /** Whether a cluster that has just been restored with some rows should inherit it, as far as the rows tell. */
-    boolean isLikelyInherited(Rows rows) {
+    /** Whether a cluster that has just been restored with some rows should inherit it, as far as they and the notes of later moves tell. */
+    boolean isLikelyInherited(Rows rows, HomeNotes notes) {
         Tenure tenure = Tenure.in(rows, key());
-        return sharesStore() && (tenure.number() == 0 ? namesHome() && !mapsHome() : homes().contains(tenure.home()));
+        return sharesStore()
+                && (tenure.number() == 0
+                        ? namesHome() && !mapsHome()
+                        : homes().contains(tenure.home()) && !notes.showAway(tenure.cluster()));
     }
 
     @Override

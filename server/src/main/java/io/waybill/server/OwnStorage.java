@@ -123,9 +123,7 @@ final class OwnStorage {
      */
     void requireOldHome(Rows rows, FileIO storage, @Nullable Epoch epoch) {
         long self = epoch == null ? DataDirectory.NONE : epoch.cluster();
-        Map<String, MarkStore> byPlace = new LinkedHashMap<>();
-        locations.forEach(location -> byPlace.put(location.place(), marksIn(location, storage)));
-        HomeNotes notes = HomeNotes.leftIn(byPlace);
+        HomeNotes notes = notesIn(storage);
         // One that is gone back to has its own home, where its successor has left its notice.
         if (epoch == null || epoch.isOfRestoredDrill()) {
             requireForebearsMarks(rows, storage, self);
@@ -137,6 +135,12 @@ final class OwnStorage {
                 "These settings share a location with a cluster whose first location is now %s, but not that one, %s",
                 String.join(" and ", homes),
                 ADVICE);
+    }
+
+    HomeNotes notesIn(FileIO storage) {
+        Map<String, MarkStore> byPlace = new LinkedHashMap<>();
+        locations.forEach(location -> byPlace.put(location.place(), marksIn(location, storage)));
+        return HomeNotes.leftIn(byPlace);
     }
 
     /** This needs no notes, which a cluster of 0.6.0 does not leave. */

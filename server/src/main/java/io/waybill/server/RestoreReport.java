@@ -7,6 +7,7 @@ import io.waybill.catalog.warehouses.WarehouseRows;
 import io.waybill.ledger.Command;
 import io.waybill.ledger.Rows;
 import io.waybill.ledger.raft.Beginning;
+import io.waybill.ledger.raft.HomeNotes;
 import io.waybill.ledger.raft.archive.Restore;
 import io.waybill.ledger.raft.guard.DataDirectory;
 import io.waybill.ledger.store.Store;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.util.JsonUtil;
 
 /** What a restore from the archive may have lost. It is filled in as the restore runs. */
@@ -50,12 +52,9 @@ public final class RestoreReport implements Restore.Observer {
             outside = HealthScan.outside(store.rows(), warehouses);
             boolean mustInherit =
                     !directory.isDrill() && Beginning.of(directory.cluster(), store.rows()) != Beginning.PROMOTED;
-            WarehouseRows.all(store.rows()).stream()
-                    .filter(row -> mustInherit && WarehouseRows.holdsItsLocation(store.rows(), row))
-                    .map(row -> new ClaimSite(config, row))
-                    .filter(site -> !site.isLikelyInherited(store.rows()))
-                    .limit(MOST_NAMED)
-                    .forEach(site -> lines.accept("Warning: the warehouse " + site.refusal() + "."));
+            if (mustInherit) {
+                warnOfWarehouses(config, store.rows(), lines);
+            }
         }
         if (!outside.isEmpty()) {
             lines.accept("Warning: tables that lie outside the warehouse %s, and will be refused: %d"
@@ -64,6 +63,23 @@ public final class RestoreReport implements Restore.Observer {
                     .limit(MOST_NAMED)
                     .forEach(name -> lines.accept("  " + MetadataJson.quote(name.toString())));
             lines.accept(Finding.OUTSIDE_WAREHOUSE.remedy() + ".");
+        }
+    }
+
+    private static void warnOfWarehouses(NodeConfig config, Rows rows, Consumer<String> lines) {
+        List<ClaimSite> held = WarehouseRows.all(rows).stream()
+                .filter(row -> WarehouseRows.holdsItsLocation(rows, row))
+                .map(row -> new ClaimSite(config, row))
+                .toList();
+        if (held.isEmpty()) {
+            return;
+        }
+        try (FileIO storage = Node.openStorage(config)) {
+            HomeNotes notes = new OwnStorage(config).notesIn(storage);
+            held.stream()
+                    .filter(site -> !site.isLikelyInherited(rows, notes))
+                    .limit(MOST_NAMED)
+                    .forEach(site -> lines.accept("Warning: the warehouse " + site.refusal() + "."));
         }
     }
 

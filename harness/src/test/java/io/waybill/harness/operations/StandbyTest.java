@@ -298,10 +298,13 @@ class StandbyTest {
         }
         hide(moved.location());
 
-        assertThat(givenUp(PATIENCE))
-                .containsExactly(
-                        "append lacks " + moved.location(),
-                        removal.replace("replacement", "append") + " rests on an earlier one");
+        // Once patience has run out, only its own principal's earlier change holds the removal.
+        for (Duration patience : List.of(PATIENCE, Duration.ZERO)) {
+            assertThat(givenUp(patience))
+                    .containsExactly(
+                            "append lacks " + moved.location(),
+                            removal.replace("replacement", "append") + " rests on an earlier one");
+        }
     }
 
     @Test

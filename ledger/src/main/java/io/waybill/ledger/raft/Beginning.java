@@ -5,6 +5,7 @@ import io.waybill.ledger.Gap;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Rows;
 import io.waybill.ledger.Unpacker;
+import java.util.Arrays;
 
 /** How a cluster came by its rows, which decides what it may take for its own without being told. The row holds the position. */
 public enum Beginning {
@@ -26,7 +27,20 @@ public enum Beginning {
         return in.fixed() == cluster ? values()[in.tag()] : ORIGINAL;
     }
 
+    /** Whether a cluster was promoted from a standby that followed another. */
+    static boolean followed(long cluster, long other, Rows rows) {
+        return Arrays.equals(rows.get(KEY), promoted(cluster, other).value());
+    }
+
+    static Edit.Put promoted(long cluster, long followed) {
+        return new Edit.Put(KEY, PROMOTED.row(cluster).fixed(followed).pack());
+    }
+
     Edit.Put put(long cluster) {
-        return new Edit.Put(KEY, new Packer().fixed(cluster).tag(ordinal()).pack());
+        return new Edit.Put(KEY, row(cluster).pack());
+    }
+
+    private Packer row(long cluster) {
+        return new Packer().fixed(cluster).tag(ordinal());
     }
 }

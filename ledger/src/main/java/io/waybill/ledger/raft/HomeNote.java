@@ -12,6 +12,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * What a cluster leaves in each of its locations to say which is its <em>home</em>: the first, where alone it shows life and its leases
@@ -50,17 +51,25 @@ public record HomeNote(String cluster, long move, String place, List<String> hom
         }
     }
 
-    /** The last homes of a cluster that some notes name, and that none of them came from. */
-    static List<String> homesBeyond(Collection<HomeNote> notes, String cluster) {
-        List<HomeNote> own =
-                notes.stream().filter(note -> note.cluster.equals(cluster)).toList();
-        long last = own.stream().mapToLong(HomeNote::move).max().orElse(0);
-        Set<String> reached = own.stream().map(HomeNote::place).collect(toSet());
-        return own.stream()
+    /** The last homes of a cluster that some notes name. */
+    static List<String> lastHomes(Collection<HomeNote> notes, String cluster) {
+        long last = of(cluster, notes).mapToLong(HomeNote::move).max().orElse(0);
+        return of(cluster, notes)
                 .filter(note -> note.move == last)
                 .flatMap(note -> note.homes.stream())
-                .filter(home -> !reached.contains(home))
                 .distinct()
                 .toList();
+    }
+
+    /** Those of them that none of its notes came from. */
+    static List<String> homesBeyond(Collection<HomeNote> notes, String cluster) {
+        Set<String> reached = of(cluster, notes).map(HomeNote::place).collect(toSet());
+        return lastHomes(notes, cluster).stream()
+                .filter(home -> !reached.contains(home))
+                .toList();
+    }
+
+    private static Stream<HomeNote> of(String cluster, Collection<HomeNote> notes) {
+        return notes.stream().filter(note -> note.cluster.equals(cluster));
     }
 }

@@ -31,6 +31,13 @@ public final class HomeNotes {
         return own;
     }
 
+    /** Whether a cluster was last between two homes, or in one that is not among these locations. */
+    public boolean showAway(long cluster) {
+        String id = DataDirectory.name(cluster);
+        return HomeNote.lastHomes(notes.values(), id).size() > 1
+                || !homesBeyond(id).isEmpty();
+    }
+
     boolean showRunOf(String cluster) {
         return notes.values().stream().anyMatch(note -> note.cluster().equals(cluster));
     }

@@ -336,12 +336,12 @@ public final class LocationClaim {
                         && wasPromotedOver(rival.cluster()));
     }
 
-    /** The forebears of a copy may run on, and the rows do not say which of them came before it. */
+    /** The forebears of a copy may run on, and the rows do not say which of them came before it. The followed cluster did not. */
     private boolean wasPromotedOver(long other) {
         String copy = site.lastCopy(ledger.rows());
         return copy.isEmpty()
                 ? Forebears.in(ledger.rows()).contains(DataDirectory.name(other))
-                : Long.parseUnsignedLong(copy, 16) == other;
+                : Long.parseUnsignedLong(copy, 16) == other || Beginning.followed(cluster(), other, ledger.rows());
     }
 
     /** A first claim tells an adopter that the holder's nodes will see the next. */

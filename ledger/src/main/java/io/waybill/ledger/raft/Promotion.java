@@ -132,7 +132,7 @@ public final class Promotion {
         List<Edit.Put> edits = new ArrayList<>(referee.moveIn(store.rows()));
         edits.addAll(isFenced ? List.of(mark()) : List.of(mark(), FollowedRegion.owing(old)));
         if (!isDrill) {
-            edits.add(Beginning.PROMOTED.put(founding.cluster()));
+            edits.add(Beginning.promoted(founding.cluster(), HexFormat.fromHexDigitsToLong(start.cluster())));
         }
         store.amend(early.keys, early.coveredUntil, edits);
     }

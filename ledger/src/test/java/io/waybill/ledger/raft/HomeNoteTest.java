@@ -71,6 +71,18 @@ class HomeNoteTest {
     }
 
     @Test
+    void aClusterIsAwayWhileItHasTwoHomesThoughBothAreReached() {
+        assertThat(HomeNotes.allIn(lake).showAway(FOREBEAR)).isFalse();
+
+        new HomeNote(DataDirectory.name(FOREBEAR), 1, "new", List.of("lake", "new")).leaveIn(lake);
+        note(FOREBEAR, 1, "lake", "new");
+        assertThat(HomeNotes.allIn(lake).showAway(FOREBEAR)).isTrue();
+
+        note(FOREBEAR, 2, "new");
+        assertThat(HomeNotes.allIn(lake).showAway(FOREBEAR)).isFalse();
+    }
+
+    @Test
     void anIndependentClusterThatTheClaimLeavesAloneDoesNotCount() {
         note(OTHER, 0, "elsewhere");
 

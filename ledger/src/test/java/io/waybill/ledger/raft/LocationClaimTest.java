@@ -64,7 +64,9 @@ class LocationClaimTest {
             List<Edit> copy = new ArrayList<>();
             rows().scan(new byte[] {0}, new byte[] {-1}, (key, row) -> copy.add(new Edit.Put(key, row)));
             next.edit(copy.toArray(Edit[]::new));
-            next.edit(beginning.put(newId), new Epoch(newId, newId, false).put());
+            next.edit(
+                    beginning == Beginning.PROMOTED ? Beginning.promoted(newId, id) : beginning.put(newId),
+                    new Epoch(newId, newId, false).put());
             return next;
         }
 
@@ -378,6 +380,18 @@ class LocationClaimTest {
 
         copy.node().adopt(false);
         assertThat(copy.as(Beginning.PROMOTED, 4, ELSEWHERE + 1).holds()).isTrue();
+    }
+
+    @Test
+    void aPromotionInheritsWhatTheFollowedClusterHeldThoughThatDescendsFromACopy() {
+        assertThat(live.holds()).isTrue();
+        Cluster copy = live.as(Beginning.RESTORED, 2, ELSEWHERE);
+        copy.node().adopt(false);
+        Cluster followed = copy.as(Beginning.RESTORED, 3, ELSEWHERE);
+        assertThat(followed.holds()).isTrue();
+
+        assertThat(followed.as(Beginning.PROMOTED, 4, ELSEWHERE + 1).holds()).isTrue();
+        assertThat(followed.holds()).isFalse();
     }
 
     @ParameterizedTest
