@@ -39,6 +39,8 @@ class HaProxyBacklogTest {
     private static final Ports PORTS = Ports.claimFree();
     private static final URI STATS = URI.create("http://" + Ports.HOST + ":" + PORTS.spare(1) + "/;csv");
     private static final String PATH = "/v1/namespaces";
+    private static final String EVENTS = "/v1/events";
+    private static final int SPARE = 100;
     private static final int BACKLOG = 2500;
     private static final int CONNECTIONS = 400;
 
@@ -74,7 +76,7 @@ class HaProxyBacklogTest {
         HaProxy proxy = new HaProxy(PORTS.spare(0), node, dir, Map.of("AUTHORITY", dir + "/ca.pem"), config.toString());
         opened.register(proxy::close);
         for (int client = 0; client < BACKLOG; client++) {
-            send("flood");
+            send("flood", PATH);
         }
         awaitAllHeldOrQueued();
     }
@@ -100,8 +102,39 @@ class HaProxyBacklogTest {
     }
 
     @Test
-    void aTokenWithFewRequestsPassesOneThatFloods() throws Exception {
-        send("modest");
+    void aTokenWithFewRequestsNeedsNoneOfAnotherToEnd() throws Exception {
+        send("modest", PATH);
+        awaitAllHeldOrQueued();
+
+        assertThat(held).anyMatch(request -> "modest".equals(request.getHeader("Authorization")));
+    }
+
+    @Test
+    void norDoesTheSameTokenInAnotherWarehouse() throws Exception {
+        String elsewhere = "/v1/w-0123456789abcdef/namespaces";
+        send("flood", elsewhere);
+        awaitAllHeldOrQueued();
+
+        assertThat(held).anyMatch(request -> elsewhere.equals(request.path()));
+    }
+
+    @Test
+    void followersOfEventsWaitForNoConnection() throws Exception {
+        for (int follower = 0; follower < CONNECTIONS + 50; follower++) {
+            send("flood", EVENTS + "?wait-ms=30000");
+        }
+        awaitAllHeldOrQueued();
+
+        assertThat(held).filteredOn(request -> EVENTS.equals(request.path())).hasSize(CONNECTIONS + 50);
+    }
+
+    @Test
+    void aTokenWithFewRequestsPassesOneThatFloodsWhenTheSpareConnectionsAreTaken() throws Exception {
+        for (int other = 0; other < SPARE; other++) {
+            send("other-" + other, PATH);
+        }
+        awaitAllHeldOrQueued();
+        send("modest", PATH);
         awaitAllHeldOrQueued();
 
         int before = 0;
@@ -126,16 +159,16 @@ class HaProxyBacklogTest {
                 .sum();
     }
 
-    private void send(String token) throws IOException {
+    private void send(String token, String path) throws IOException {
         Socket client = opened.register(new Socket(InetAddress.ofLiteral(Ports.HOST), PORTS.spare(0)));
-        String request = "GET " + PATH + " HTTP/1.1\r\nHost: h\r\nAuthorization: " + token + "\r\n\r\n";
+        String request = "GET " + path + " HTTP/1.1\r\nHost: h\r\nAuthorization: " + token + "\r\n\r\n";
         client.getOutputStream().write(request.getBytes(US_ASCII));
         clients.add(client);
     }
 
     private void hold(HttpServerRequest request) {
         request.connection().exceptionHandler(_ -> {});
-        if (PATH.equals(request.path())) {
+        if (String.valueOf(request.path()).startsWith("/v1/")) {
             used.add(request.connection());
             held.add(request);
         } else {
