@@ -49,6 +49,8 @@ The last column is near a cliff: once a loop is half a second behind, every time
 - **A client is a writer or a reader** by its balance of changes and loads. Before, each commit of a reader put its next four reads among the writers.
 - **No second gate.** Two times away outlast a client's 30 s, and real nodes showed the ways to a second one. A hot table's next load took the pass or the appointment of an earlier one, and a transaction was sent away for each table.
   Reading the code showed two more: a busy client's 32 passes lasted a moment, and a forwarded load could be refused on both nodes.
+- **Writers also wait for storage before they begin.** On separate machines, one machine of the blob service lost half of its cores. Commits then waited at their gate while loads passed freely.
+  In the model, with storage 30% short for a minute, a pace at that gate cut refusals from 23,600 to 6,400, connections from 3,300 to 950, and those who gave up from 547 to none. It has not run on real nodes that are short of storage.
 
 **The price.** A refused writer waits longer, up to 24 s. While transactions' clients are spared, the others bear it all: 30% short, the median append takes 12 s for 6.
 Begun operations wait about 0.15 s for each request on a full node, where they waited 0.02. A line that has a backlog serves it before new work, so new work is late for longer after a deep burst.
@@ -56,14 +58,20 @@ Begun operations wait about 0.15 s for each request on a full node, where they w
 ## Real nodes
 
 Two single secured nodes of one core each ran side by side, with slow blobs and the peak's mix. The machine was shared, so a tenth is noise. Each got 90% of a closed loop's rate, more for 30 s, and 90% again for 45 s.
-Each cell is the new rules, then the old. These builds lacked the last item above.
+Each cell is the new rules, then the old. The first two builds lacked the last two items above, and the third the last.
 
 | Offered | Commits a second in the shortage | Reads | Refusals | Backlog at its end | 45 s later | Gave up |
 | --- | --- | --- | --- | --- | --- | --- |
 | 1.5 times | 468; 458 | 760; 493 | 566; 1,245 | 8,501; 18,370 | 873; 2,985 | 249; 1,330 |
 | 1.4 times | 509; 504 | 764; 557 | 576; 1,095 | 7,485; 13,753 | 997; 6,768 | 162; 593 |
+| 1.5 times, and 30 s after | **538; 675** | 775; 687 | 462; 179 | 7,079; 5,646 | 3,439; 2,629, after 25 s | **56; 1** |
 
-So the gain is in reads that are served and in the backlog. Commits a second in the shortage hardly moved.
+In the first two the gain is in reads that are served and in the backlog, and commits a second hardly moved. **The third was worse.** The old node there carried the load without a refusal for 25 s.
+It then stalled, and refused about 700 a second for the rest of the run, while the new one refused from the start and had stopped by the end.
+
+Three nodes of one core ran `testing/overload.py`'s `return` twice, with TLS. In the first the generator had too few cores for the capacity of 1,498, and 81,000 operations gave up, most of them its stock clients', before any refusal.
+The second ran the nodes with the first compiler only, for a capacity of 706. **It failed:** 105 of 69,565 commits gave up, and the backlog was still there 70 s after the return. No load gave up, their p99 stayed under 0.4 s, and there were 0.25 refusals for each operation.
+Two survivors landed 84 to 117% of their capacity. For 35 s after the return the three landed 61 to 84%, with all cores full. Neither run broke a promise.
 
 ## Tried and dropped
 
@@ -88,4 +96,5 @@ We guessed wrongly that returns first would be enough. It was not without the pa
   With three it lands about a third of its capacity in the shortage, and recovers. Their gate would have to be the commit, with a book of its own.
 - **Writers that take seconds between a load and a commit** still come in waves. With 2 s the model lands 80% in a backlog, from 67%.
 - At three times the capacity the model lands 22 to 35%, which is no better than before.
+- A stock client's loads of one table cannot be told apart. If its next operation comes just between two requests of an earlier one, it takes that one's pass. In the third pair, 43 of 2,400 such commits on hot tables were sent away twice, and gave up.
 - An appointment is known to one node, so a request whose table has moved can be refused again.
