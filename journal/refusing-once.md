@@ -41,7 +41,7 @@ The last column is near a cliff: once a loop is half a second behind, every time
 
 ## What changed
 
-- **Four equal lines** replace six with weights. A return waits at the front of the line that refused it.
+- **Four lines** replace six. A return waits at the front of the line that refused it.
 - **The pace.** A free moment let a whole line of cheap loads in, and their commits then came in a wave. `Pace` spaces them by how long begun operations wait. [An earlier one](scheduler.md#what-each-part-gains) was dropped because a model with cheap refusals did better without it.
 - **Few return at a time.** Each return displaces a new request, so refusals a second are the shortage and the returns together.
 - **A return lets first tries pass for 50 ms.** Without that, new commits had twice their usual p99 for as long as a backlog drained.
@@ -53,7 +53,7 @@ The last column is near a cliff: once a loop is half a second behind, every time
   In the model, with storage 30% short for a minute, a pace at that gate cut refusals from 23,600 to 6,400, connections from 3,300 to 950, and those who gave up from 547 to none. It has not run on real nodes that are short of storage.
 
 **The price.** A refused writer waits longer, up to 24 s. While transactions' clients are spared, the others bear it all: 30% short, the median append takes 12 s for 6.
-Begun operations wait about 0.15 s for each request on a full node, where they waited 0.02. A line that has a backlog serves it before new work, so new work is late for longer after a deep burst.
+A line that has a backlog serves it before new work, so new work is late for longer after a deep burst.
 
 ## Real nodes
 
@@ -68,6 +68,10 @@ Each cell is the new rules, then the old. The first two builds lacked the last t
 
 In the first two the gain is in reads that are served and in the backlog, and commits a second hardly moved. **The third was worse.** The old node there carried the load without a refusal for 25 s.
 It then stalled, and refused about 700 a second for the rest of the run, while the new one refused from the start and had stopped by the end.
+
+In those builds all lines were equal, and begun operations waited 0.15 s for each request, where they had waited 0.01. So a new operation's cost now counts eight times, which the model's tables above lack. It changes their shares by up to a point, and the last column's from 68% to 73%.
+Two nodes side by side then took six bursts of 1.5 times for 15 s, and swapped that weight after each, on a machine with a load average of 50 to 100. With it they landed 465, 524, 542, 583, 563 and 478 commits a second, and beside it 447, 528, 432, 534, 591 and 431.
+That is 6% more on average, and less in two of the six. The third pair was not repeated.
 
 Three nodes of one core ran `testing/overload.py`'s `return` twice, with TLS. In the first the generator had too few cores for the capacity of 1,498, and 81,000 operations gave up, most of them its stock clients', before any refusal.
 The second ran the nodes with the first compiler only, for a capacity of 706. **It failed:** 105 of 69,565 commits gave up, and the backlog was still there 70 s after the return. No load gave up, their p99 stayed under 0.4 s, and there were 0.25 refusals for each operation.
@@ -95,6 +99,7 @@ We guessed wrongly that returns first would be enough. It was not without the pa
 - **Clients that mix many reads with few commits** have no cheap gate. With six reads for each commit and a fifth too much, the model's loop fills with refusals and handshakes and stays so, under the old rules too.
   With three it lands about a third of its capacity in the shortage, and recovers. Their gate would have to be the commit, with a book of its own.
 - **Writers that take seconds between a load and a commit** still come in waves. With 2 s the model lands 80% in a backlog, from 67%.
+- No flood, burst or slow storage of `testing/overload.py` has run on these rules. The model's cases for them pass unchanged.
 - At three times the capacity the model lands 22 to 35%, which is no better than before.
 - A stock client's loads of one table cannot be told apart. If its next operation comes just between two requests of an earlier one, it takes that one's pass. In the third pair, 43 of 2,400 such commits on hot tables were sent away twice, and gave up.
 - An appointment is known to one node, so a request whose table has moved can be refused again.
