@@ -6,3 +6,5 @@ again in another way: see [validated-commits.md](../validated-commits.md).
 
 The code is in commit 40147dd, which holds the whole of that work as one change on 27a0e44. Its own commits, of which the last
 with code was 5e844bb, are not in this repository. Pages that share a name with one in `journal/` are that work's versions of them.
+
+[boringssl-for-storage.patch](boringssl-for-storage.patch) is no part of that work. [connections-in-a-backlog.md](../connections-in-a-backlog.md#looked-at-and-left) says what it gains and why it lost.

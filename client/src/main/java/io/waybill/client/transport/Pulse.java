@@ -4,7 +4,7 @@ import java.time.Duration;
 
 /**
  * Says when a node's silence is worth a probe: once it has lasted longer than that node's answers lately take. With a fixed time,
- * every call that waits at a full node would bring it further requests, and a connection for them. See journal/client-failover.md.
+ * every call that waits at a full node would bring it further requests, and a connection for them. See journal/connections-in-a-backlog.md.
  */
 final class Pulse {
     private static final long SHORTEST_SILENCE_NANOS = Duration.ofMillis(200).toNanos();
