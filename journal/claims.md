@@ -65,7 +65,7 @@ a note shows that its cluster has run and that the location was its own, and a n
 | --- | --- | --- |
 | Is a claim alone a successor? | In the old region, yes. It needs the operator's word unless it is replaced | In the replica too: a promotion that failed leaves one there, and must run again. In neither: a cluster of 0.6.0 leaves no notes, and a restored one may be about to start |
 | Whose notices count? | Any other cluster's | The asker's own: a promoted cluster leaves them wherever it can, and would then call everyone fenced |
-| Whom does an owed fence stop? | Those in its row, and the followed cluster's successors | Everyone with a claim: the fence can be owed for good, and would halt each later cluster in that region |
+| Whom does an owed fence stop? | Those in its row. The promoted cluster itself also stops the followed cluster's successors, unless either region has its own notice | Everyone with a claim: the fence can be owed for good, and would halt each later cluster in that region. The successors, whoever holds the row: [it travels in backups](bugs/old-debt-halts-production.md) |
 | From whom does a promotion inherit, in a line with a copy? | The copy, and the cluster that it followed | Taking a backup of 0.6.0 for no copy: its rows cannot tell, and staging would take a live warehouse |
 
 ## Wrong guesses

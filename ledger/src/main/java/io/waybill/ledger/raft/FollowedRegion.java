@@ -16,6 +16,7 @@ import io.waybill.ledger.raft.engine.Engine;
 import io.waybill.ledger.raft.guard.DataDirectory;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -150,7 +151,11 @@ public final class FollowedRegion {
             if (!owed.isEmpty() && config.origin() != null && !ledger.isDrill()) {
                 requireMarksOf(owed.getFirst());
                 fence(owed, successor);
-                fenceSuccessorsOf(owed.getFirst(), successor);
+                // The debt travels in backups. A cluster that only inherits it may be younger than those successors, or
+                // their copy.
+                if (Beginning.followed(successor, HexFormat.fromHexDigitsToLong(owed.getFirst()), ledger.rows())) {
+                    fenceSuccessorsOf(owed.getFirst(), successor);
+                }
                 requireHomes(owed.getFirst(), successor);
                 RaftLedger.await(ledger.propose(new Command(null, List.of(), List.of(new Edit.Delete(UNFENCED)))));
                 LOG.info("The old region's storage has answered, and its cluster {} is now fenced", owed.getFirst());
@@ -165,12 +170,13 @@ public final class FollowedRegion {
         }
     }
 
-    /** The promotion may not have known of them. It spares one that has replaced this cluster too, and so has fenced it before its claim. */
+    /** The promotion may not have known of them. It spares one that has replaced this cluster too, and so has left it a notice in either region. */
     private void fenceSuccessorsOf(String cluster, long self) {
         String own = DataDirectory.name(self);
         List<String> others =
                 successorsThere(cluster).filter(other -> !other.equals(own)).toList();
-        checkArgument(!new Epochs(config).isReplaced(own), "This cluster has been replaced");
+        checkArgument(
+                !new Epochs(config).isReplaced(own) && !epochs().isReplaced(own), "This cluster has been replaced");
         fence(others, self);
     }
 

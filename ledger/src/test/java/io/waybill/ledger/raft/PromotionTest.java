@@ -10,8 +10,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.waybill.ledger.Command;
 import io.waybill.ledger.Edit;
 import io.waybill.ledger.Gap;
+import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Rows;
 import io.waybill.ledger.Verdict;
+import io.waybill.ledger.memory.MemoryLedger;
 import io.waybill.ledger.raft.TestCluster.MemoryMarks;
 import io.waybill.ledger.raft.archive.ArchiveConfig;
 import io.waybill.ledger.raft.archive.Follower;
@@ -31,15 +33,19 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A standby's ledger, whose replicas a test fills. A command that writes the row "late" lacks its files. */
 class PromotionTest {
     private static final Duration RETENTION = Duration.ofHours(2);
+    private static final long PROMOTED = 3;
+    private static final long RESTORED = 4;
 
     private final TestTime time = new TestTime();
     private final MemoryMarks archive = new MemoryMarks();
@@ -272,6 +278,39 @@ class PromotionTest {
     }
 
     @Test
+    void aDebtFromABackupSparesTheClusterThatTheCatalogHasMovedBackTo() {
+        String production = restoreInTheEast(PROMOTED);
+
+        new FollowedRegion(west.config("n1")).fenceIfOwed(owing(Beginning.RESTORED.put(RESTORED)), RESTORED);
+
+        assertThat(east.marks.list(Epochs.REPLACED)).doesNotContain(Epochs.REPLACED + production);
+    }
+
+    @Test
+    void soDoesThePromotedClusterThoughItsNoticeIsOnlyInTheOldRegion() {
+        String production = restoreInTheEast(PROMOTED);
+        Ledger promoted = owing(Beginning.promoted(PROMOTED, HexFormat.fromHexDigitsToLong(saved().cluster())));
+
+        new FollowedRegion(west.config("n1")).fenceIfOwed(promoted, PROMOTED);
+
+        assertThat(east.marks.list(Epochs.REPLACED)).doesNotContain(Epochs.REPLACED + production);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A cluster that has inherited a debt fences only those that the promotion knew of",
+            withExceptions = AssertionError.class)
+    void aDebtFromABackupStaysWhileASuccessorThatThePromotionCouldNotSeeIsUnfenced() {
+        String successor = restoreInTheEast();
+        Ledger restored = owing(Beginning.RESTORED.put(RESTORED));
+
+        new FollowedRegion(west.config("n1")).fenceIfOwed(restored, RESTORED);
+
+        assertThat(FollowedRegion.unfencedIn(restored.rows()).isEmpty())
+                .isEqualTo(new Epochs(east.config("n1")).isReplaced(successor));
+    }
+
+    @Test
     void aRegionThatFailsOnlyWritesIsReadAndItsFenceIsOwed() {
         write("uncopied");
         east.stop("n1");
@@ -326,11 +365,22 @@ class PromotionTest {
     }
 
     /** Returns the new cluster, which has only claimed its epoch. */
-    private String restoreInTheEast() {
+    private String restoreInTheEast(long... forebears) {
         east.stop("n1");
+        List<String> known =
+                LongStream.of(forebears).mapToObj(DataDirectory::name).toList();
         Epochs epochs = new Epochs(east.config("n1"));
-        time.hurryUntil(CompletableFuture.runAsync(() -> epochs.claim(2, List.of()))::isDone);
+        time.hurryUntil(CompletableFuture.runAsync(() -> epochs.claim(2, known))::isDone);
         return DataDirectory.name(2);
+    }
+
+    /** A ledger that has yet to fence the followed cluster. */
+    private Ledger owing(Edit.Put beginning) {
+        Ledger ledger = new MemoryLedger(() -> time.instant().toEpochMilli());
+        ledger.propose(new Command(
+                        null, List.of(), List.of(beginning, FollowedRegion.owing(List.of(saved().cluster())))))
+                .join();
+        return ledger;
     }
 
     private void write(String row) {
