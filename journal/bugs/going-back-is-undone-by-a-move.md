@@ -30,5 +30,6 @@
 ## A copy that was only compacted
 
 - **Found by** a tester, a model, in that fix. Upkeep compacted a stale copy, which moved main. Its drop then outnumbered the live original, whose highest file lacked five commits.
-- **Fix:** the row holds main's snapshot at the arrival, and compactions since then do not count. If the first of several has expired, the table counts as written to.
+- **Fix:** the row holds main's snapshot at the arrival, and compactions since then do not count.
+- **Open:** if the first of several has expired, the table counts as written to, which a second tester showed with real upkeep. A mark that the first change of rows leaves would close it, at a read for each commit to a registered table. `norIfItsFirstCompactionHasExpired` is the expected failure.
 - **Test:** `LastFileTest.norIfItWasOnlyCompacted` failed before.

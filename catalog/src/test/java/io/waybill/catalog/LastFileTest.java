@@ -294,6 +294,16 @@ class LastFileTest extends OnOneTable {
 
     @Test
     void norIfItWasOnlyCompacted() {
+        assertOriginalStaysOnTopAfter(1);
+    }
+
+    @Test
+    @ExpectedToFail(value = "An expired snapshot may have changed rows", withExceptions = AssertionError.class)
+    void norIfItsFirstCompactionHasExpired() {
+        assertOriginalStaysOnTopAfter(2);
+    }
+
+    private void assertOriginalStaysOnTopAfter(int compactions) {
         catalog.owner = catalog.newNodeThatLists(catalog.ledger, _ -> 0);
         DataFile small = catalog.newFile(0);
         Table original = catalog.create("original", Map.of());
@@ -304,10 +314,15 @@ class LastFileTest extends OnOneTable {
         String taken = writeInAnotherCatalog(earlier, "00002-current.metadata.json", 0);
         overwriteAcceptingLoss("copy", taken);
         catalog.advance(Duration.ofSeconds(1));
-        catalog.table("copy", "upkeep")
-                .newRewrite()
-                .deleteFile(small)
-                .addFile(catalog.newFile(0))
+        Table copy = catalog.table("copy", "upkeep");
+        for (int round = 0; round < compactions; round++) {
+            DataFile rewritten = catalog.newFile(0);
+            copy.newRewrite().deleteFile(small).addFile(rewritten).commit();
+            small = rewritten;
+        }
+        copy.expireSnapshots()
+                .expireSnapshotId(copy.currentSnapshot().parentId())
+                .cleanExpiredFiles(false)
                 .commit();
 
         assertThat(catalog.send(Operation.DROP_TABLE, "copy", "").status()).isEqualTo(204);
