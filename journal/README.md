@@ -131,8 +131,13 @@ Pages name builds by commit. Release 0.1.0 was built from f05b5af, 0.2.0 from 27
 - [Admission at the receiving node](admission-at-entry.md)
 - [The accept queue, and each table's work](accept-queue.md)
 - [One scheduler](scheduler.md)
+- [The backlog after a fault](the-backlog.md)
+- [Refusing an operation once](refusing-once.md)
+- [Refusing beside idle cores](idle-cores.md)
+- [Connections in a backlog](connections-in-a-backlog.md)
 - [The first seconds after a fault, and floods](first-seconds.md)
 - [When all nodes restart](restart.md)
+- [The seconds after a power cut](power-cut.md)
 - [Who bears a shortage](who-bears-a-shortage.md)
 - [Every scenario of overload](overload-runs.md)
 - [Quotas](quotas.md)
@@ -213,6 +218,8 @@ Pages name builds by commit. Release 0.1.0 was built from f05b5af, 0.2.0 from 27
 - [Two ceilings, and what 40,000 commits a second would need](ceilings.md)
 - [Explaining a slow commit afterwards](slow-commits.md)
 - [A full node keeps what it can carry](weights-by-capacity.md)
+- [Weights follow spare cores](spare-cores.md)
+- [Slack for two survivors](two-survivors.md)
 - [Where the time goes](where-the-time-goes.md)
 - [Half the CPU for a commit](half-the-cpu.md)
 - [Fewer threads awake](few-loops.md)
