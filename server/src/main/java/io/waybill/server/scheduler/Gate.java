@@ -63,7 +63,7 @@ abstract sealed class Gate {
         private final int most;
 
         Changes(Backend backend, int most, Pace pace) {
-            writers = new Writers(line, pace);
+            writers = new Writers(this, pace);
             this.backend = backend;
             this.most = most;
         }
@@ -87,22 +87,23 @@ abstract sealed class Gate {
      * the work of storage, and then be sent back and forth with its commit.
      */
     static final class Writers extends Gate {
-        private final Line changes;
+        private final Gate changes;
         private final Pace pace;
 
-        private Writers(Line changes, Pace pace) {
+        private Writers(Gate changes, Pace pace) {
             this.changes = changes;
             this.pace = pace;
         }
 
         @Override
         boolean admits(Ticket ticket, long now) {
-            return ticket.isAwaited || pace.admits(now);
+            // A principal that has little in service is not what they wait for.
+            return ticket.isAwaited || pace.admits(now) || ticket.account.inService < changes.inService / 8;
         }
 
         @Override
         void enter(long now) {
-            pace.start(changes, line, now);
+            pace.start(changes.line, line, now);
         }
     }
 

@@ -87,6 +87,19 @@ class BacklogModelTest {
     }
 
     @Test
+    void aPrincipalThatFillsTheBoundOnChangesHoldsUpNoLoadOfALightOne() {
+        PeakMix mix = new PeakMix(1, 60 * SECOND);
+        mix.appends.principal = "heavy";
+        mix.appends.storageNanos = 20 * SECOND;
+        mix.node.offer(mix.appends, 350, 0, 40);
+        mix.node.offer(mix.stock, 10, 0, 40);
+        mix.node.run(45 * SECOND);
+
+        assertThat(mix.appends.refusals).isPositive();
+        assertThat(mix.stock.refusals).isZero();
+    }
+
+    @Test
     void begunOperationsDoNotComeInWavesOnANodeThatIsNearlyFull() {
         PeakMix mix = new PeakMix(1, 5 * SECOND);
         mix.offer(0.5, 0, 10);
