@@ -65,6 +65,6 @@ No release had this.
 - **Showed:** 1,200 idle followers of events delayed another principal's appends by 15 s at the median, on an idle cluster. A warehouse whose storage hung delayed a healthy one's by 2.5 s.
 - **Cause:** the bound counts requests that only wait. Going first in the queue is no use while none of them ends.
 - **Fix:** followers have a backend without a bound. While 400 requests are under way, a token with under 100 in a warehouse may use 100 spare connections. The tester's two scripts then gave medians of 0.09 and 0.02 s.
-- **Tests:** three cases of `HaProxyBacklogTest`. We did not run them against the file before this fix.
+- **Tests:** three cases of `HaProxyBacklogTest`, which fail with the file before this fix.
 - **Left:** many light callers that all hang can take the spare connections, and a second busy caller gets none. What should be bounded is handshakes under way, and HAProxy 2.6 has no such bound that we could find.
   The bound stays, because without it any large burst stops all callers, and they stay stopped.
