@@ -151,8 +151,7 @@ public final class FollowedRegion {
             if (!owed.isEmpty() && config.origin() != null && !ledger.isDrill()) {
                 requireMarksOf(owed.getFirst());
                 fence(owed, successor);
-                // The debt travels in backups. A cluster that only inherits it may be younger than those successors, or
-                // their copy.
+                // The debt travels in backups, and production may have become a successor since.
                 if (Beginning.followed(successor, HexFormat.fromHexDigitsToLong(owed.getFirst()), ledger.rows())) {
                     fenceSuccessorsOf(owed.getFirst(), successor);
                 }

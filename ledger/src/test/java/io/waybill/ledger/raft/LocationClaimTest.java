@@ -394,6 +394,24 @@ class LocationClaimTest {
         assertThat(followed.holds()).isFalse();
     }
 
+    @Test
+    void aPromotionInheritsFromAForebearThoughTheFollowedClusterNeverAsked() {
+        assertThat(live.holds()).isTrue();
+        Cluster followed = live.as(Beginning.RESTORED, 2, HOME);
+
+        assertThat(followed.as(Beginning.PROMOTED, 3, ELSEWHERE).holds()).isTrue();
+    }
+
+    @Test
+    void aPromotionInheritsFromTheLastCopyThoughTheFollowedClusterNeverAsked() {
+        assertThat(live.holds()).isTrue();
+        Cluster copy = live.as(Beginning.RESTORED, 2, ELSEWHERE);
+        copy.node().adopt(false);
+        Cluster followed = copy.as(Beginning.RESTORED, 3, ELSEWHERE);
+
+        assertThat(followed.as(Beginning.PROMOTED, 4, ELSEWHERE + 1).holds()).isTrue();
+    }
+
     @ParameterizedTest
     @CsvSource({
         "ORIGINAL, false, false, true, false",
