@@ -3,9 +3,8 @@
 **Aim.** All three secured 8-core nodes lose power at the peak. Commits land 5 s after the start, and at the offered rate after 20 s, with no step by the operator.
 In 0.6.0 the first landed after 13 s, and the offered rate was back after about 50.
 
-**Both aims are missed.** One node on six cores now lands about twice as many commits in its first 20 s. In the one run at full size, the first commit landed after about 9 s, and the offered rate was back after 47.
-That run is void: the third node's host took a third to a half of its cores, so that it served only after 19 s. Its backlog was also 170,000 operations, where the earlier runs' generator stopped at 80,400.
-So at full size only the earlier first commit is shown.
+**Both aims are missed.** One node on six cores now lands about twice as many commits in its first 20 s. In the last run at full size, the first commit landed after 7 s, and the offered rate was back after 26. The backlog of 151,000 was gone after 80 s, and 40,258 operations gave up.
+In [an earlier one](the-backlog.md#every-run), which is void since a host took a third to a half of one node, those were 9 and 47 s.
 
 ## Where the time went
 
