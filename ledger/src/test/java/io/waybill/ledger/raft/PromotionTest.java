@@ -311,6 +311,22 @@ class PromotionTest {
     }
 
     @Test
+    @ExpectedToFail(value = "A debt that was paid once is paid again", withExceptions = AssertionError.class)
+    void aDebtFromABackupSparesTheClusterThatWasGoneBackTo() {
+        east.stop("n1");
+        FollowedRegion region = new FollowedRegion(west.config("n1"));
+        String notice = Epochs.REPLACED + saved().cluster();
+        region.fenceIfOwed(
+                owing(Beginning.promoted(PROMOTED, HexFormat.fromHexDigitsToLong(saved().cluster()))), PROMOTED);
+        checkState(east.marks.list(Epochs.REPLACED).contains(notice));
+        east.marks.delete(notice);
+
+        region.fenceIfOwed(owing(Beginning.RESTORED.put(RESTORED)), RESTORED);
+
+        assertThat(east.marks.list(Epochs.REPLACED)).doesNotContain(notice);
+    }
+
+    @Test
     void aRegionThatFailsOnlyWritesIsReadAndItsFenceIsOwed() {
         write("uncopied");
         east.stop("n1");
