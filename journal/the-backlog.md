@@ -80,6 +80,22 @@ No change ran alone at full size. These are from smaller nodes, and each page ha
 | [Less work on threads](two-survivors.md) | About 3% of a node |
 | [A quicker start](power-cut.md) | Twice the commits in a node's first 20 s |
 
+## On one machine
+
+Three nodes, the generator and the blob service shared 32 AMD EPYC cores. The load was the peak with slow blobs, cut to 130 s and without keys, and the leader was killed at second 55 for 30 s. The builds ran in turn, each with its own generator. No run broke a promise.
+
+| Build | Seconds waited for the host | Gave up | Commit p99 before the kill; at its worst after, s | CPU for a commit, ms |
+| --- | --- | --- | --- | --- |
+| 0.6.0. **Void** | 2,845 | 340,859 | Over 1% gave up | 4.38 |
+| `9f5032e7` | 755 | 717 | 20.3; over 1% gave up | 2.81 |
+| 0.6.0 | 151 | 41 | 9.0; 10.2 | 2.63 |
+| `9f5032e7` | 3 | 0 | 0.9; 1.8 | 2.39 |
+| 0.6.0 | 5 | 0 | 0.9; 1.7 | 2.48 |
+| `9f5032e7` | 3 | 3 | 0.8; 1.8 | 2.41 |
+
+**These show no difference between the builds.** On a quiet host both carry the kill, since the survivors inherit the dead node's cores. On a noisy one both were behind before it.
+The three of the last run were stock deletes that failed with `IllegalArgumentException`, with no backlog after the kill. So [long waits](bugs/the-generator-gave-up-an-expiry.md) may not explain every such failure. Their messages were not kept.
+
 ## What stands in the way
 
 - **The first seconds.** The kill cost one second without commits, and the survivors then landed 2,900 to 3,800 a second for six more, with all eight carriers waiting for cores. That is 7,700 operations of debt. They then have about 600 a second to spare,
