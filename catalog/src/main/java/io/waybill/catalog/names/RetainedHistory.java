@@ -31,11 +31,8 @@ record RetainedHistory(Draft draft, Retention retention) {
 
     /** Whether the commit replaces a head that would expire sooner than a reprieve ends. An append has read that head anyway. */
     boolean replacesOldHead() {
-        SnapshotRef main = draft.baseRefs().get(SnapshotRef.MAIN_BRANCH);
-        if (main == null || Objects.equals(draft.headOf(SnapshotRef.MAIN_BRANCH), main.snapshotId())) {
-            return false;
-        }
-        SnapshotInfo head = draft.lineage().snapshot(main.snapshotId());
+        SnapshotRef main = replacedMain();
+        SnapshotInfo head = main == null ? null : draft.lineage().snapshot(main.snapshotId());
         return head != null && needsReprieve(head);
     }
 
@@ -46,17 +43,23 @@ record RetainedHistory(Draft draft, Retention retention) {
 
     /** The old snapshots that main kept as its head or by its count, and that the commit takes it off. */
     private List<Long> released() {
-        SnapshotRef main = draft.baseRefs().get(SnapshotRef.MAIN_BRANCH);
-        if (main == null || Objects.equals(draft.headOf(SnapshotRef.MAIN_BRANCH), main.snapshotId())) {
+        SnapshotRef main = replacedMain();
+        if (main == null) {
             return List.of();
         }
         Lineage table = before();
-        return Stream.iterate(table.snapshot(main.snapshotId()), Objects::nonNull, it -> table.snapshot(it.parentId()))
+        return table.ancestors(main.snapshotId())
                 .limit(Math.max(1, retention.of(main).minSnapshots()))
                 .takeWhile(it -> it.id() == main.snapshotId() || !isOn(SnapshotRef.MAIN_BRANCH, it))
                 .filter(this::needsReprieve)
                 .map(SnapshotInfo::id)
                 .toList();
+    }
+
+    /** Main as it was, unless the commit leaves its head alone. */
+    private @Nullable SnapshotRef replacedMain() {
+        SnapshotRef main = draft.baseRefs().get(SnapshotRef.MAIN_BRANCH);
+        return main == null || Objects.equals(draft.headOf(SnapshotRef.MAIN_BRANCH), main.snapshotId()) ? null : main;
     }
 
     private boolean needsReprieve(SnapshotInfo snapshot) {
@@ -110,8 +113,7 @@ record RetainedHistory(Draft draft, Retention retention) {
 
     private Stream<SnapshotInfo> leftBy(SnapshotRef main) {
         Lineage table = draft.lineage();
-        return Stream.iterate(table.snapshot(main.snapshotId()), Objects::nonNull, it -> table.snapshot(it.parentId()))
-                .takeWhile(snapshot -> !isOn(SnapshotRef.MAIN_BRANCH, snapshot));
+        return table.ancestors(main.snapshotId()).takeWhile(snapshot -> !isOn(SnapshotRef.MAIN_BRANCH, snapshot));
     }
 
     private boolean isOn(String branch, SnapshotInfo snapshot) {
@@ -163,7 +165,7 @@ record RetainedHistory(Draft draft, Retention retention) {
         for (SnapshotRef branch : branches) {
             long count = retention.of(branch).minSnapshots();
             // A count of one is only the head, which goes with its branch.
-            Stream.iterate(table.snapshot(branch.snapshotId()), Objects::nonNull, it -> table.snapshot(it.parentId()))
+            table.ancestors(branch.snapshotId())
                     .limit(count > 1 ? count : 0)
                     .forEach(snapshot -> newest.add(snapshot.id()));
         }

@@ -15,9 +15,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.apache.iceberg.SnapshotRef;
 import org.jspecify.annotations.Nullable;
 
@@ -102,7 +100,7 @@ public final class ExpiredSnapshots {
         Lineage table = draft.lineage();
         draft.refs().values().forEach(ref -> named.add(ref.snapshotId()));
         for (SnapshotRef branch : branches) {
-            Stream.iterate(table.snapshot(branch.snapshotId()), Objects::nonNull, it -> table.snapshot(it.parentId()))
+            table.ancestors(branch.snapshotId())
                     .limit(Math.max(1, retention.of(branch).minSnapshots()))
                     .forEach(snapshot -> named.add(snapshot.id()));
         }

@@ -10,6 +10,8 @@ import io.waybill.tables.Receipt;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.memory.Reservation;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.SnapshotRef;
 import org.jspecify.annotations.Nullable;
@@ -190,6 +192,11 @@ public final class Lineage {
         return landed != null
                 && (landed.serial > 1 || landed.runParentId == Receipt.NO_SNAPSHOT)
                 && landed.ordinal == Entry.firstOrdinalOf(landed.receipt.version());
+    }
+
+    /** A snapshot and then its ancestors, as far back as the table has them. Each is read only when it is reached. */
+    public Stream<SnapshotInfo> ancestors(@Nullable Long snapshotId) {
+        return Stream.iterate(snapshot(snapshotId), Objects::nonNull, it -> snapshot(it.parentId()));
     }
 
     /** A snapshot that the table still has. */

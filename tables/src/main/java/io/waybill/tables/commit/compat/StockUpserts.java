@@ -11,7 +11,6 @@ import io.waybill.tables.state.SnapshotInfo;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.apache.iceberg.MetadataUpdate;
 
 /**
@@ -68,8 +67,7 @@ public final class StockUpserts {
     }
 
     private static boolean hasAllAncestors(Lineage table, long snapshotId) {
-        return Stream.iterate(table.snapshot(snapshotId), Objects::nonNull, it -> table.snapshot(it.parentId()))
-                .anyMatch(it -> it.parentId() == null);
+        return table.ancestors(snapshotId).anyMatch(it -> it.parentId() == null);
     }
 
     private static byte[] key(Draft draft) {

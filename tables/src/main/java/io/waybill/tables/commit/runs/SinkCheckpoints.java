@@ -12,7 +12,6 @@ import io.waybill.tables.state.SinkCheckpoint;
 import io.waybill.tables.state.SnapshotInfo;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -111,7 +110,7 @@ public final class SinkCheckpoints {
     static boolean isOutOfSight(SinkCheckpoint commit, Lineage table, @Nullable Long headId) {
         return table.ancestry().contains(headId, commit.place(table)) != Ancestry.Answer.NO
                 && (!table.retains(commit.snapshotId())
-                        || Stream.iterate(table.snapshot(headId), Objects::nonNull, at -> table.snapshot(at.parentId()))
+                        || table.ancestors(headId)
                                 .limit(MAX_SNAPSHOTS_SEARCHED)
                                 .noneMatch(at -> at.id() == commit.snapshotId()));
     }
