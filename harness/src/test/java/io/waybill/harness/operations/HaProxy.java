@@ -3,6 +3,7 @@ package io.waybill.harness.operations;
 import static com.google.common.base.Preconditions.checkState;
 import static org.awaitility.Awaitility.await;
 
+import io.vertx.core.net.PemKeyCertOptions;
 import io.waybill.cli.Ports;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -70,5 +71,15 @@ public final class HaProxy implements AutoCloseable {
     @Override
     public void close() {
         process.destroyForcibly().onExit().join();
+    }
+
+    /** Also leaves their authority in the folder, as {@code ca.pem}. */
+    static PemKeyCertOptions certificateForNodes(Path dir) throws Exception {
+        new Shell(dir, Map.of())
+                .run(Operator.CHECKOUT.resolve("deploy/make-certificates"), Ports.HOST)
+                .output();
+        return new PemKeyCertOptions()
+                .setCertPath(dir + "/" + Ports.HOST + ".pem")
+                .setKeyPath(dir + "/" + Ports.HOST + ".key");
     }
 }

@@ -11,7 +11,6 @@ import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.net.OpenSSLEngineOptions;
-import io.vertx.core.net.PemKeyCertOptions;
 import io.waybill.cli.Ports;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -51,12 +50,7 @@ class HaProxyBacklogTest {
 
     @BeforeEach
     void buildABacklog(@TempDir Path dir) throws Exception {
-        new Shell(dir, Map.of())
-                .run(Operator.CHECKOUT.resolve("deploy/make-certificates"), Ports.HOST)
-                .output();
-        var certificate = new PemKeyCertOptions()
-                .setCertPath(dir + "/" + Ports.HOST + ".pem")
-                .setKeyPath(dir + "/" + Ports.HOST + ".key");
+        var certificate = HaProxy.certificateForNodes(dir);
         Vertx vertx = Vertx.vertx();
         opened.register(() -> vertx.close().await());
         vertx.createHttpServer(new HttpServerOptions()

@@ -6,7 +6,6 @@ import static org.awaitility.Awaitility.await;
 
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpServerOptions;
-import io.vertx.core.net.PemKeyCertOptions;
 import io.waybill.cli.Ports;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -30,12 +29,7 @@ class HaProxyTlsTest {
 
     @Test
     void aNodeKeepsItsRequestsThroughAPauseOfHalfASecond(@TempDir Path dir) throws Exception {
-        new Shell(dir, Map.of())
-                .run(Operator.CHECKOUT.resolve("deploy/make-certificates"), Ports.HOST)
-                .output();
-        var certificate = new PemKeyCertOptions()
-                .setCertPath(dir + "/" + Ports.HOST + ".pem")
-                .setKeyPath(dir + "/" + Ports.HOST + ".key");
+        var certificate = HaProxy.certificateForNodes(dir);
         URI node = URI.create("http://" + Ports.HOST + ":" + PORTS.http(1));
         Path log = dir.resolve("haproxy.log");
         AtomicInteger copies = new AtomicInteger();

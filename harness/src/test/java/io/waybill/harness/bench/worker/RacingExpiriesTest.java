@@ -8,15 +8,11 @@ import io.waybill.harness.bench.Workloads;
 import io.waybill.harness.bench.client.Client;
 import io.waybill.harness.bench.client.Clients;
 import io.waybill.harness.bench.client.Freshness;
-import io.waybill.harness.bench.client.Session;
 import io.waybill.harness.bench.log.Findings;
-import io.waybill.harness.bench.setup.Tables;
-import io.waybill.harness.bench.setup.Warehouse;
 import io.waybill.harness.bench.workload.Arrival;
 import io.waybill.harness.bench.workload.Group.Habits;
 import io.waybill.harness.bench.workload.Group.Output;
 import io.waybill.harness.bench.workload.Layout;
-import io.waybill.harness.bench.workload.Mode;
 import io.waybill.harness.bench.workload.Operation;
 import io.waybill.harness.bench.workload.Run;
 import io.waybill.harness.bench.workload.Run.Target;
@@ -49,7 +45,7 @@ class RacingExpiriesTest {
                 .start()) {
             Target target = new Target(cluster.uris(), true, Map.of());
             try (Clients clients = new Clients(target)) {
-                Run run = create(workload, target, clients.session(0));
+                Run run = PlainRuns.create(workload, false, target, "racing", clients.session(0));
                 Layout layout = run.layout();
                 FileIO io = run.openStorage();
                 Freshness freshness = new Freshness(layout, new Findings());
@@ -76,25 +72,6 @@ class RacingExpiriesTest {
                 }
             }
         }
-    }
-
-    private static Run create(Workload workload, Target target, Session session) {
-        Warehouse warehouse = Warehouse.discover(session, "racing");
-        Run run = new Run(
-                "",
-                workload,
-                Mode.plain(false),
-                target,
-                "racing",
-                warehouse.root(),
-                warehouse.storage(),
-                0,
-                0,
-                false,
-                List.of(),
-                null);
-        Tables.create(run, List.of(session));
-        return run;
     }
 
     /** Returns what the operation became. */

@@ -14,14 +14,12 @@ import io.waybill.harness.bench.client.Clients;
 import io.waybill.harness.bench.client.Freshness;
 import io.waybill.harness.bench.client.Session;
 import io.waybill.harness.bench.log.Findings;
-import io.waybill.harness.bench.setup.Tables;
 import io.waybill.harness.bench.setup.Warehouse;
 import io.waybill.harness.bench.worker.Wiretap.Heard;
 import io.waybill.harness.bench.workload.Arrival;
 import io.waybill.harness.bench.workload.Group.Habits;
 import io.waybill.harness.bench.workload.Group.Output;
 import io.waybill.harness.bench.workload.Layout;
-import io.waybill.harness.bench.workload.Mode;
 import io.waybill.harness.bench.workload.Operation;
 import io.waybill.harness.bench.workload.Run;
 import io.waybill.harness.bench.workload.Run.Target;
@@ -143,21 +141,7 @@ class StandInTest {
                 Clients tapped = new Clients(
                         new Target(List.of(wire.uri()), true, Map.of("rest-metrics-reporting-enabled", "true")))) {
             Session session = untapped.session(0);
-            Warehouse warehouse = Warehouse.discover(session, namespace);
-            Run run = new Run(
-                    "",
-                    workload,
-                    Mode.plain(strict),
-                    direct,
-                    namespace,
-                    warehouse.root(),
-                    warehouse.storage(),
-                    0,
-                    0,
-                    false,
-                    List.of(),
-                    null);
-            Tables.create(run, List.of(session));
+            Run run = PlainRuns.create(workload, strict, direct, namespace, session);
             Layout layout = run.layout();
             FileIO io = run.openStorage();
             stage = new Stage(
